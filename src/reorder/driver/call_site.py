@@ -5,8 +5,9 @@ import re
 import sys
 import warnings
 from collections.abc import Iterable
-from functools import cached_property, reduce
-from types import FrameType
+from functools import cache, cached_property, lru_cache, reduce
+from traceback import walk_stack
+from types import FrameType, FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
@@ -17,6 +18,7 @@ from reorder.primitives.payload import pack_object
 from reorder.primitives.stage import Environment, Stage
 from reorder.user_code.client_settings import capture_settings
 from reorder.user_code.installed_code import list_required_packages
+from reorder.user_code.user_modules import get_package_name, is_installed_module
 
 LIBRARY_MODULES = ("reorder", "numpy", "xarray", "pandas", "contextlib", "functools", "copy")
 _library_files: set[str] = set()
@@ -51,6 +53,36 @@ def find_user_call(skipped_count: int = 0) -> tuple[FrameType, FrameType]:
 def find_user_line() -> tuple[str, int]:
     frame = find_user_call()[0]
     return frame.f_code.co_filename, frame.f_lineno
+
+
+def imports_reorder(package_name: str) -> bool:
+    modules = (item for name, item in sys.modules.copy().items() if get_package_name(name) == package_name)
+    return any(
+        get_package_name(str(value.__name__ if type(value) is ModuleType else value.__module__)) == "reorder"
+        for module in modules
+        if type(module) is ModuleType
+        for value in vars(module).copy().values()
+        if type(value) in (ModuleType, FunctionType, type)
+    )
+
+
+_imports_reorder_cached = cache(imports_reorder)
+
+
+@lru_cache(maxsize=4096)
+def is_program_module(name: str) -> bool:
+    """An installed package that imports this one counts as the program. The answer only labels launches."""
+    if (package_name := get_package_name(name)) in LIBRARY_MODULES:
+        return name.startswith("reorder.demo")
+    return not is_installed_module(name) or _imports_reorder_cached(package_name)
+
+
+def find_program_line(frame: FrameType) -> tuple[str, int] | None:
+    """Return the innermost line of the program among the callers of frame. A library's thread has none."""
+    for caller, lineno in walk_stack(frame):
+        if is_program_module(get_module_name(caller)):
+            return caller.f_code.co_filename, lineno
+    return None
 
 
 def escape_surrogates(text: str) -> str:

@@ -44,6 +44,8 @@ class Origin(Struct, frozen=True, gc=False):
     operation: str
     filename: str
     lineno: int
+    program_line: tuple[str, int] | None = None
+    """If filename belongs to an installed library, the line of the program that called the library."""
 
     @property
     def line(self) -> tuple[str, int]:

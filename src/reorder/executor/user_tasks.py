@@ -32,6 +32,7 @@ from reorder.executor.reruns import (
     reject_kept_generator,
 )
 from reorder.primitives.execution import BlockRun, FailureHandler, get_user_manifest, tile_copies
+from reorder.primitives.phase_timers import import_timer
 from reorder.primitives.recomputation import make_refusal
 from reorder.primitives.source_io import open_file_cache
 from reorder.primitives.stage import Environment, Stage
@@ -112,6 +113,7 @@ class UserTaskMonitor:
         variables = (self._settings if is_in_function else decode_settings(self.import_settings)).variables
         try:
             with (
+                import_timer,
                 override_variables({} if is_in_function else variables),
                 self._library_settings.accept_changes(),
                 self._packages.accept_import(),

@@ -57,12 +57,13 @@ from reorder.primitives.input_keys import compute_input_keys
 from reorder.primitives.kernel_results import DtypeMismatchError
 from reorder.primitives.network_access import NetworkRequired, network_access
 from reorder.primitives.payload import PayloadExpiry
+from reorder.primitives.phase_timers import copy_timer, enable_phase_timers, import_timer, read_timer
 from reorder.primitives.recomputation import UNREPEATABLE_ADVICE, RestartRequired, call_runner, make_refusal
 from reorder.primitives.source_io import open_file_cache, read_counter
 from reorder.primitives.stage import Stage, make_decoder
 from reorder.protocol.grid import Region, get_region_shape
 from reorder.protocol.identifiers import Epoch
-from reorder.protocol.messages import Location, TaskProperties, TaskSummary
+from reorder.protocol.messages import Location, PhaseTimes, TaskProperties, TaskSummary
 from reorder.protocol.version import BlockKey, decode_dtype
 from reorder.storage.interface import ArenaUnavailableError, CorruptSegmentError
 from reorder.storage.mapper import LocationMapper
@@ -288,7 +289,14 @@ def _refuse_breakpoint(*arguments: object, **keywords: object) -> NoReturn:
 
 
 def _record_seconds(result: TaskResult, start: float) -> TaskResult:
-    result.summary = replace(result.summary, executor_seconds=time.perf_counter() - start)
+    seconds = time.perf_counter() - start
+    reading, importing, copying = (
+        read_timer.take_seconds(),
+        import_timer.take_seconds(),
+        copy_timer.take_seconds(),
+    )
+    times = PhaseTimes(reading, importing, max(0.0, seconds - reading - importing - copying), copying)
+    result.summary = replace(result.summary, executor_seconds=seconds, times=times)
     return result
 
 
@@ -315,6 +323,7 @@ def run_executor(config: ExecutorConfig) -> None:
     if is_confined:
         confine_executor()
     open_file_cache.is_enabled = True
+    enable_phase_timers()
     payload_expiry = PayloadExpiry(time.perf_counter())
     for frame in receive_frames(connection):
         if not frame:

@@ -229,6 +229,7 @@ class NodeMachine:
             self._perform_actions(self._scheduler.advance(now))
             if not epoch.transfers.events:
                 break
+        epoch.transfers.resolver.measure_idle_time(self._scheduler.issue.idle_count, now)
         if self._scheduler.result_receiver.shards_by_peer:
             # Committed blocks come first, because a draining node may be killed before it has finished.
             if epoch.transfers.repair.is_idle:

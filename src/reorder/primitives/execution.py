@@ -25,6 +25,7 @@ from reorder.primitives.expressions import (
 from reorder.primitives.expressions.traversal import iterate_leaves
 from reorder.primitives.kernel_results import BLOCK_ERROR_ATTRIBUTE, store_values
 from reorder.primitives.layout import is_piecewise
+from reorder.primitives.phase_timers import copy_timer
 from reorder.primitives.stage import Axes, Stage, make_identity_axes, map_tile_ranges
 from reorder.primitives.tiles import (
     PIECE_BYTES,
@@ -134,8 +135,9 @@ class PartReader:
         return result
 
     def read_into(self, version: Version, region: Region, out: NDArray[Any]) -> None:
-        for block, overlap in split_region(version.blocks, region):
-            out[get_relative_slices(overlap, region)] = self._get_part(version, block, overlap)
+        with copy_timer:
+            for block, overlap in split_region(version.blocks, region):
+                out[get_relative_slices(overlap, region)] = self._get_part(version, block, overlap)
 
     def _get_part(self, version: Version, block: int, region: Region) -> NDArray[Any]:
         held, values = self._parts[version.id, block]

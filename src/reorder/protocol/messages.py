@@ -5,7 +5,7 @@ after a squash, so a report about squashed work cannot be mistaken for one about
 """
 
 from enum import IntEnum, IntFlag
-from typing import Any
+from typing import Any, TypeVar
 
 from msgspec import Struct, field
 
@@ -97,6 +97,32 @@ class TaskProperties(IntFlag):
     IRREPRODUCIBLE = 2
 
 
+class PhaseTimes(Struct, frozen=True, array_like=True, gc=False):
+    """Seconds of executors, by what they did. docs/guide/dashboard.md defines the phases."""
+
+    reading: float = 0.0
+    importing: float = 0.0
+    computing: float = 0.0
+    transfer: float = 0.0
+
+    @property
+    def total(self) -> float:
+        return self.reading + self.importing + self.computing + self.transfer
+
+    def __add__(self, other: "PhaseTimes") -> "PhaseTimes":
+        return PhaseTimes(
+            self.reading + other.reading,
+            self.importing + other.importing,
+            self.computing + other.computing,
+            self.transfer + other.transfer,
+        )
+
+    def __truediv__(self, count: int) -> "PhaseTimes":
+        return PhaseTimes(
+            self.reading / count, self.importing / count, self.computing / count, self.transfer / count
+        )
+
+
 class TaskSummary(Struct, frozen=True, array_like=True, gc=False):
     """The result of one finished block task."""
 
@@ -105,6 +131,11 @@ class TaskSummary(Struct, frozen=True, array_like=True, gc=False):
     properties: TaskProperties = TaskProperties.NONE
     executor_seconds: float = 0.0
     """Unlike the time that its node measures, this excludes the waits of both processes for a core."""
+    times: PhaseTimes = PhaseTimes()
+    """Their total is executor_seconds."""
+
+
+_Addend = TypeVar("_Addend", int, PhaseTimes)
 
 
 class LaunchSummary(Struct, frozen=True, array_like=True, gc=False):
@@ -122,13 +153,12 @@ class LaunchSummary(Struct, frozen=True, array_like=True, gc=False):
     """The tiles of slow and of reused tasks, by the index of their primary."""
     executor_seconds: float = 0.0
     """The sum of TaskSummary.executor_seconds, with the node's time for a task that has none."""
+    call_count: int = 0
+    """The part of tile_count that belongs to per-tile stages."""
+    stage_times: dict[int, PhaseTimes] | None = None
+    """By stage index. See tree.MIN_REPORTED_SECONDS."""
 
     def combine(self, other: "LaunchSummary") -> "LaunchSummary":
-        counts = self.member_tile_counts or other.member_tile_counts
-        if self.member_tile_counts and other.member_tile_counts:
-            counts = dict(self.member_tile_counts)
-            for index, count in other.member_tile_counts.items():
-                counts[index] = counts.get(index, 0) + count
         return LaunchSummary(
             (self.digest + other.digest) % DIGEST_MODULUS,
             self.properties | other.properties if other.properties else self.properties,
@@ -137,9 +167,21 @@ class LaunchSummary(Struct, frozen=True, array_like=True, gc=False):
             self.total_seconds + other.total_seconds,
             max(self.slowest_block, other.slowest_block),
             self.reused_tile_count + other.reused_tile_count,
-            counts,
+            other.member_tile_counts
+            if self.member_tile_counts is None
+            else _add_by_key(self.member_tile_counts, other.member_tile_counts),
             self.executor_seconds + other.executor_seconds,
+            self.call_count + other.call_count,
+            other.stage_times
+            if self.stage_times is None
+            else _add_by_key(self.stage_times, other.stage_times),
         )
+
+
+def _add_by_key(first: dict[int, _Addend], second: dict[int, _Addend] | None) -> dict[int, _Addend]:
+    if not second:
+        return first
+    return first | {key: first[key] + value if key in first else value for key, value in second.items()}
 
 
 class Message(Struct, tag=True, array_like=True):

@@ -25,6 +25,7 @@ from reorder.protocol.messages import (
     InterruptedTile,
     LaunchSummary,
     ListBlocks,
+    PhaseTimes,
     Replicate,
     Report,
     ResultLease,
@@ -48,6 +49,8 @@ packets per launch. See journal/decisions/node-structure.md.
 """
 MIN_ATTRIBUTED_SECONDS = 0.02
 """Faster tasks are left out of LaunchSummary.member_tile_counts, which keeps most reports small."""
+MIN_REPORTED_SECONDS = 0.002
+"""A node adds the times of shorter tasks to its next task, like a sampling profiler with this period."""
 TASK_DIGEST_DTYPE = np.dtype([("stage", "<u4"), ("tile", "<u8"), ("digest", "<u8")])
 """The record of one finished block, which is named by its first tile."""
 LATE_RESULT_TILE = (1 << 64) - 1
@@ -151,6 +154,7 @@ class RetireTree:
         """Increments of the client's statistics. Like outputs and summaries, a report empties them."""
         self.driver_clock_lead = 0.0
         """The maximum of EpochContext.driver_clock_lead in the subtree."""
+        self._unreported_times = PhaseTimes()
         self._last_report = Report(epoch, NO_SEQUENCE, NO_SEQUENCE, None, None, [])
         self._last_report_time = -BATCHING_SECONDS
 
@@ -182,8 +186,19 @@ class RetireTree:
         tile_count: int,
         seconds: float = 0.0,
         reused_tile_count: int = 0,
+        is_per_tile: bool = False,
+        idle_seconds: float = 0.0,
     ) -> None:
-        """Count finished tiles, each exactly once and before their launch is finished."""
+        """Count finished tiles, each exactly once and before their launch is finished.
+
+        idle_seconds is the time for which executors were idle while the node received their inputs.
+        """
+        stage_times, times = None, self._unreported_times + summary.times
+        if idle_seconds:
+            times += PhaseTimes(transfer=idle_seconds)
+        if times.total >= MIN_REPORTED_SECONDS:
+            stage_times, times = {key[1]: times}, PhaseTimes()
+        self._unreported_times = times
         if summary.digest:
             self.task_digests[key[0]] += _pack_task_digest(key[1], key[2], summary.digest)
         self._add_summary(
@@ -198,6 +213,8 @@ class RetireTree:
                 reused_tile_count,
                 {self._index: tile_count} if reused_tile_count or seconds >= MIN_ATTRIBUTED_SECONDS else None,
                 summary.executor_seconds or seconds,
+                tile_count if is_per_tile else 0,
+                stage_times,
             ),
         )
 

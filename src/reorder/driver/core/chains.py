@@ -185,6 +185,7 @@ class Chain:
             total.total_seconds / self.length,
             (total.slowest_block[0] / self.length, *total.slowest_block[1:]),
             executor_seconds=total.executor_seconds / self.length,
+            stage_times=total.stage_times and {0: total.stage_times[0] / self.length},
         )
         entry.retired_digest, self._deadline = UNKNOWN_DIGEST, None
         if is_last:

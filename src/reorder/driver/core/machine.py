@@ -72,6 +72,8 @@ class DriverCore:
         self.effect_barrier = EffectBarrier(self.link)
         self.statistics: Counter[str] = Counter()
         self.timeline: deque[TimelineEvent] = deque(maxlen=10_000)
+        self.on_entry_end: Callable[[Entry, TimelineEvent], None] = lambda entry, event: None
+        self.on_view: Callable[[View], None] = lambda view: None
         self.versions = VersionTable()
         fusion = FusionPolicy(is_enabled=settings.commit_interval > 0)
         self.cached_versions = CachedVersions(self.versions, self.statistics)
@@ -212,6 +214,7 @@ class DriverCore:
         has_same_members = self.view is not None and set(self.view.members) == set(view.members)
         is_failure = not is_growth and (is_consecutive or not has_same_members)
         self.view = view
+        self.on_view(view)
         if self.is_attached:
             has_progress = self.window.has_new_results
             if has_progress:
@@ -604,3 +607,4 @@ class DriverCore:
                     entry.origin, entry.load.launches, entry.load.tasks, *times, outcome, entry.summary
                 )
             )
+            self.on_entry_end(entry, self.timeline[-1])

@@ -8,10 +8,10 @@ import sys
 from itertools import pairwise
 from threading import get_ident, main_thread
 from traceback import walk_stack, walk_tb
-from types import FrameType, FunctionType, ModuleType
+from types import FrameType
 from typing import NamedTuple
 
-from reorder.driver.call_site import LIBRARY_MODULES, find_user_call, get_module_name
+from reorder.driver.call_site import LIBRARY_MODULES, find_user_call, get_module_name, imports_reorder
 from reorder.driver.frontend.faults import get_attached_fault, get_current_errors, get_error_chain
 from reorder.driver.frontend.thread_rollbacks import get_thread_id
 from reorder.errors import ClusterError
@@ -96,18 +96,7 @@ def _find_program_frame(error: BaseException) -> FrameType:
         if (package_name := get_package_name(module_name)) not in LIBRARY_MODULES and (
             not is_installed_module(module_name)
             or (fault is not None and fault.filename == frame.f_code.co_filename)
-            or _imports_reorder(package_name)
+            or imports_reorder(package_name)
         ):
             return callee if get_module_name(callee) == "contextlib" else frame
     return caller
-
-
-def _imports_reorder(package_name: str) -> bool:
-    modules = (item for name, item in sys.modules.copy().items() if get_package_name(name) == package_name)
-    return any(
-        get_package_name(str(value.__name__ if type(value) is ModuleType else value.__module__)) == "reorder"
-        for module in modules
-        if type(module) is ModuleType
-        for value in vars(module).copy().values()
-        if type(value) in (ModuleType, FunctionType, type)
-    )

@@ -15,8 +15,10 @@ from reorder.driver.call_site import (
     CallerState,
     capture_caller_state,
     escape_surrogates,
+    find_program_line,
     find_user_call,
     get_module_name,
+    is_program_module,
 )
 from reorder.driver.channel import WAIT_SLICE_SECONDS as WAIT_SLICE_SECONDS
 from reorder.driver.channel import Channel
@@ -241,9 +243,11 @@ class FrontEnd:
             queue.output_release.release_outputs()
         self.begin_operation(operation)
         frame = find_user_call(skipped_count=2)[0]
+        module_name = get_module_name(frame)
+        line = None if is_program_module(module_name) else find_program_line(frame)
         return Origin(
-            queue.launch_count + 1, operation, frame.f_code.co_filename, frame.f_lineno
-        ), get_module_name(frame)
+            queue.launch_count + 1, operation, frame.f_code.co_filename, frame.f_lineno, line
+        ), module_name
 
     def enter_launch(self, operation: str, exit_reference: ref[Any]) -> tuple[Origin, str]:
         self.check_open()

@@ -208,6 +208,8 @@ class ResultAdopter:
             matches[checked_units.start : checked_units.stop] = False
         split.result, split.is_pending = cached.result.select_units(matches), ~matches
         reused_count = task.reported_count = int(np.count_nonzero(matches))
-        task.launch.context.tree.record_summary(task.key, TaskSummary(), reused_count, 0.0, reused_count)
+        task.launch.context.tree.record_summary(
+            task.key, TaskSummary(), reused_count, 0.0, reused_count, task.stage.per_tile
+        )
         self._end_adoption(task, cached, checked_units, checked_digest)
         self._table.resolved.append(task)

@@ -130,6 +130,8 @@ class BlockFetcher:
         self._shared: dict[tuple[BlockKey, Region], Transfer] = {}
         self._last_request_id = self._transfer_count = 0
         self.reserved_bytes = 0
+        self.input_reads: dict[Transfer, None] = {}
+        """The parts that data connections are receiving for tasks, oldest first."""
 
     def fetch_part(
         self,
@@ -297,10 +299,13 @@ class BlockFetcher:
             offset,
             transfer.is_commit_copy,
         )
+        if not (transfer.is_repair or transfer.is_commit_copy or transfer.priority[0]):
+            self.input_reads[transfer] = None
         self._context.bulk.start_read(transfer.read)
 
     def _finish_read(self, transfer: Transfer, buffer: Buffer, error: OSError | None) -> None:
         read, transfer.read = cast(BulkRead, transfer.read), None
+        self.input_reads.pop(transfer, None)
         self._leave_request(transfer)
         if transfer.is_resumable:
             transfer.buffer = None

@@ -11,12 +11,14 @@ from reorder.storage.interface import Buffer
 class InputSet:
     """The inputs of one task. One InputResolved is due for each unit of pending_count."""
 
-    __slots__ = ("local_blocks", "pending_count", "transfers")
+    __slots__ = ("idle_seconds", "local_blocks", "pending_count", "transfers")
 
     def __init__(self) -> None:
         self.local_blocks: dict[BlockKey, Version] = {}
         self.transfers: list[Transfer] = []
         self.pending_count = 0
+        self.idle_seconds = 0.0
+        """Of the executors that had no task while this was the oldest set that was being received."""
 
 
 class BlockResolver:
@@ -25,11 +27,23 @@ class BlockResolver:
         self._store = context.store
         self._waiters = waiters
         self._fetcher = fetcher
+        self._idle_period: tuple[InputSet, int, float] | None = None
 
     @property
     def fetched_bytes(self) -> int:
         """The sum of Transfer.reserved_bytes over the parts that have been requested and not released."""
         return self._fetcher.reserved_bytes
+
+    def measure_idle_time(self, idle_count: int, now: float) -> None:
+        """Call this whenever idle_count, the number of idle executors, or the reads may have changed."""
+        if self._idle_period is not None:
+            inputs, previous_count, start_time = self._idle_period
+            inputs.idle_seconds += previous_count * (now - start_time)
+            self._idle_period = None
+        if idle_count and self._fetcher.input_reads:
+            consumers = (item for transfer in self._fetcher.input_reads for item in transfer.consumers)
+            if isinstance(oldest := next(consumers, None), InputSet):
+                self._idle_period = (oldest, idle_count, now)
 
     def request_part(
         self, inputs: InputSet, version: Version, block: int, region: Region, target: PartTarget | None = None

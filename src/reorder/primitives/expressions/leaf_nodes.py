@@ -10,6 +10,7 @@ from reorder.primitives.coverage import Cut, find_grid_cuts
 from reorder.primitives.decoded_cache import decoded_cache
 from reorder.primitives.expressions.base_nodes import Node, Reader, TypedNode
 from reorder.primitives.payload import Payload
+from reorder.primitives.phase_timers import read_timer
 from reorder.primitives.regions import slice_array
 from reorder.primitives.time_casts import convert_decoded
 from reorder.protocol.grid import (
@@ -78,7 +79,8 @@ class Source(TypedNode):
         """The values must not be written."""
         if (values := self._find_cached_values(region)) is not None:
             return values
-        values = convert_decoded(self.source.load()[get_region_slices(region)], self.dtype)
+        with read_timer:
+            values = convert_decoded(self.source.load()[get_region_slices(region)], self.dtype)
         if values.shape != get_region_shape(region):
             raise ValueError(f"source returned shape={values.shape} for region={region}")
         if self._is_cacheable(region):
@@ -87,7 +89,8 @@ class Source(TypedNode):
 
     def _find_cached_values(self, region: Region) -> NDArray[Any] | None:
         if (values := decoded_cache.find_values(self.source.data, region)) is not None:
-            self.source.load().check_region(region)
+            with read_timer:
+                self.source.load().check_region(region)
         return values
 
     def _is_cacheable(self, region: Region) -> bool:
@@ -108,6 +111,7 @@ class Source(TypedNode):
         if values is not None or (values := self._find_cached_values(region)) is not None:
             out[...] = values
         elif not self._is_cacheable(region) and (read_into := getattr(self.source.load(), "read_into", None)):
-            read_into(region, out)
+            with read_timer:
+                read_into(region, out)
         else:
             out[...] = self.read_region(region)
