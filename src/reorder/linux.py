@@ -1,12 +1,16 @@
 """Kernel interfaces that the os module lacks, at least in builds for old systems such as conda's."""
 
 import ctypes
+import errno
 import os
 import platform
 import signal
 import struct
 import time
 from pathlib import Path
+
+UNSUPPORTED_LOCK_ERRNOS = (errno.ENOLCK, errno.ENOSYS, errno.EOPNOTSUPP, 524)
+"""From a file system without locks. 524 is the kernel's ENOTSUPP, which Cray's DVS passes on."""
 
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36

@@ -1,7 +1,10 @@
 """The commands that start one host's part of a cluster."""
 
 import os
+import re
 import socket
+import tempfile
+import time
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +30,27 @@ from reorder.transport.credentials import (
 _REPLACED_MARKER_NAME = f"{MARKER_DIRECTORY_NAME}/replaced-address"
 
 _count_option = click.option("--count", type=options.POSITIVE_INTEGER, default=1, help="Nodes per host.")
+_interface_option = click.option("--interface", help="Network interface to use, such as ib0.")
+_POSITIVE_SECONDS = click.FloatRange(min=0, min_open=True)
+
+
+def _set_temporary_root(context: click.Context, parameter: click.Parameter, path: str | None) -> None:
+    if path is None:
+        return
+    expanded_path = os.path.expanduser(os.path.expandvars(path))
+    if variable := re.search(r"\$\{?\w+\}?", expanded_path):
+        raise click.BadParameter(f"{variable[0]} is not set on host {socket.gethostname()}")
+    create_private_directory(Path(expanded_path))
+    tempfile.tempdir = os.path.abspath(expanded_path)
+
+
+_local_directory_option = click.option(
+    "--local-directory",
+    metavar="DIRECTORY",
+    expose_value=False,
+    callback=_set_temporary_root,
+    help="Parent of the temporary directory. Variables in it are expanded.  [default: $TMPDIR]",
+)
 
 
 @click.command("init")
@@ -52,14 +76,32 @@ def create_connection_file(coordinators: tuple[str, ...], connection_file: Path)
 @options.data_directory_option
 @options.resource_options
 @options.node_network_options
+@_interface_option
+@_local_directory_option
+@click.option("--job-id", default="", help="Of the batch job whose end also ends these nodes.")
+@click.option("--walltime", type=_POSITIVE_SECONDS, help="Seconds until that job ends, for the status.")
+@click.option(
+    "--death-timeout",
+    type=_POSITIVE_SECONDS,
+    help="Stop once no leader has answered for this many seconds.  [default: never]",
+)
 def run_nodes(
-    connection_file: Path, count: int, data_directory: Path | None, preload: list[str], **node_options: Any
+    connection_file: Path,
+    count: int,
+    data_directory: Path | None,
+    preload: list[str],
+    interface: str | None,
+    walltime: float | None,
+    **node_options: Any,
 ) -> None:
     """Run nodes on this host until Ctrl-C or `reorder down`. They wait for the coordinators to start.
 
     On Ctrl-C or SIGTERM they first hand their data to the other nodes.
     """
     connection = read_connection_file(connection_file)
+    if interface and not node_options["advertised_host"]:
+        node_options["advertised_host"] = get_interface_address(interface)
+    node_options["job_end_time"] = walltime and time.time() + walltime
     with stop_on_signal(), Launcher(data_directory, preload) as launcher:
         start_nodes(launcher, connection, count, NodeOptions(**node_options))
         click.echo(f"Started {count} node(s). Data and logs: {launcher.data_directory}")
@@ -150,7 +192,8 @@ def run_coordinator(
 @click.command("slurm")
 @options.connection_file_option
 @_count_option
-@click.option("--interface", help="Network interface to use, such as ib0.  [default: that of the host name]")
+@_interface_option
+@_local_directory_option
 @options.resource_options
 @options.make_policy_options()
 def run_slurm_task(
@@ -187,7 +230,12 @@ def run_slurm_task(
             launcher,
             connection,
             count,
-            NodeOptions(advertised_host=advertised_host, is_batch_job=True, **node_options),
+            NodeOptions(
+                advertised_host=advertised_host,
+                job_id=task.job_id,
+                job_end_time=task.job_end_time,
+                **node_options,
+            ),
         )
         if task.host_index == 0:
             click.echo(f"Connect with: reorder.connect({str(path)!r})")

@@ -14,7 +14,7 @@ from queue import SimpleQueue
 from typing import NamedTuple
 
 from reorder.durability import make_descriptor_check
-from reorder.linux import read_boot_id
+from reorder.linux import UNSUPPORTED_LOCK_ERRNOS, read_boot_id
 
 logger = logging.getLogger(__name__)
 
@@ -55,6 +55,9 @@ class FileDisk:
         except BlockingIOError:
             os.close(self._stamp_descriptor)
             raise RuntimeError(f"data_directory={directory} is in use by another coordinator") from None
+        except OSError as error:
+            if error.errno not in UNSUPPORTED_LOCK_ERRNOS:  # The launcher's lock then excludes others.
+                raise
         self._directory_descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
         self._check_directory = make_descriptor_check(directory, self._directory_descriptor)
         self._log_descriptor = os.open(self._log_path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)

@@ -61,6 +61,8 @@ def update_shard_map(
     With is_persistent, each shard gets a holder with a data directory, if any member has one.
     """
     shards = _add_preferred_primaries(shards, members, joined_ids, layer_count)
+    if len({member.host for member in members}) == 1:  # Batch jobs on one host still end separately.
+        members = [replace(member, host=member.job_id) for member in members]
     selector = HolderSelector(members, len(shards), replica_count, layer_count)
     # Layer 0 has a block of every array, so a node that is short of storage reaches its limit before it.
     numbers = sorted(range(len(shards)), key=lambda number: -(number % layer_count))

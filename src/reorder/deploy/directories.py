@@ -10,8 +10,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from reorder.deploy.leases import DirectoryLease, has_running_owner, make_owner_record
 from reorder.durability import LOCK_FILE_NAME, sync_ancestors, sync_path
 from reorder.errors import ClusterError
+from reorder.linux import UNSUPPORTED_LOCK_ERRNOS
 from reorder.transport.credentials import Credentials
 
 CONNECTION_FILE_NAME = "connection.json"
@@ -26,18 +28,28 @@ def create_private_directory(directory: Path) -> None:
     directory.mkdir(mode=0o700, exist_ok=True)
 
 
-def lock_directory(directory: Path) -> int:
-    """Lock directory until this process exits or closes the returned descriptor. Forks do not inherit it."""
+def lock_directory(directory: Path, lease: DirectoryLease | None = None) -> int:
+    """Lock directory until this process exits or closes the returned descriptor. Forks do not inherit it.
+
+    If the file system has no locks, lease excludes other processes instead.
+    """
     create_private_directory(directory)
     descriptor = os.open(directory / LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o600)
+    record = f"process {os.getpid()} on {socket.gethostname()}\n"
     try:
         fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except (BlockingIOError, PermissionError):
         owner = os.read(descriptor, 256).decode(errors="replace").strip()
         os.close(descriptor)
         raise ClusterError(f"data_directory={directory} is in use by {owner or 'another process'}") from None
+    except OSError as error:
+        if error.errno not in UNSUPPORTED_LOCK_ERRNOS:
+            raise
+        record = make_owner_record()
+        if lease is not None:
+            lease.acquire(directory)
     os.ftruncate(descriptor, 0)
-    os.write(descriptor, f"process {os.getpid()} on {socket.gethostname()}\n".encode())
+    os.write(descriptor, record.encode())
     return descriptor
 
 
@@ -49,7 +61,9 @@ def is_directory_locked(directory: Path) -> bool:
     except (BlockingIOError, PermissionError):
         return True
     except OSError as error:
-        if error.errno not in (errno.ENOENT, errno.ENOLCK, errno.ENOSYS):
+        if error.errno in UNSUPPORTED_LOCK_ERRNOS:
+            return has_running_owner(directory)
+        if error.errno != errno.ENOENT:
             raise
     return False
 

@@ -27,7 +27,9 @@ class NodeOptions:
     advertised_host: str | None = None
     bind_host: str | None = None
     first_port: int = 0
-    is_batch_job: bool = False
+    job_id: str = ""
+    job_end_time: float | None = None
+    death_timeout: float | None = None
 
 
 def start_nodes(
@@ -55,7 +57,9 @@ def start_nodes(
             advertised_host=advertised_host,
             port=options.first_port + index if options.first_port else 0,
             is_directory_temporary=launcher.is_temporary,
-            is_batch_job=options.is_batch_job,
+            job_id=options.job_id,
+            job_end_time=options.job_end_time,
+            death_timeout=options.death_timeout,
         )
         launcher.start_server(directory.name, config)
 

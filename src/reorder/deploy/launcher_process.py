@@ -22,6 +22,7 @@ from reorder.coordinator.server import CoordinatorConfig, run_coordinator
 from reorder.deploy.addresses import reserve_port
 from reorder.deploy.directories import claim_directory, lock_directory
 from reorder.deploy.launcher import MAX_PACKET_BYTES, STOP_GRACE_SECONDS
+from reorder.deploy.leases import DirectoryLease
 from reorder.deploy.supervisor import STOP_SIGNALS, Supervisor
 from reorder.deploy.temporary import set_temporary_marker
 from reorder.node.config import NodeConfig
@@ -37,6 +38,7 @@ class LauncherService(Supervisor):
 
     def __init__(self, control: socket.socket) -> None:
         super().__init__([control.fileno()])
+        self.lease = DirectoryLease()
         self._coordinator_names: set[str] = set()
         self._node_directories: dict[str, Path] = {}
 
@@ -49,7 +51,12 @@ class LauncherService(Supervisor):
         gc.enable()
 
     def lock_directory(self, directory: Path) -> None:
-        self._private_descriptors.append(lock_directory(directory))
+        self._private_descriptors.append(lock_directory(directory, self.lease))
+
+    def reap_processes(self) -> dict[str, int]:
+        """Every loop of the launcher calls this, also the wait for nodes that save their blocks."""
+        self.lease.renew()
+        return super().reap_processes()
 
     def reserve_port(self, host: str, port: int) -> int:
         reservation = reserve_port(host, port)
@@ -141,6 +148,7 @@ def run_launcher(parent_pid: int, temporary_directory: str) -> int:
             serve_requests(control, service, parent_pid)
     finally:
         exit_codes = service.stop_servers(bool(temporary_directory))
+        service.lease.release()
         with suppress(ConnectionError):
             control.send(pickle.dumps((None, exit_codes)))
         has_only_copies = not set(StopFailure).isdisjoint(exit_codes.values())

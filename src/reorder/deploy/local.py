@@ -41,6 +41,15 @@ _INHERITED_MODULES = {
 """If this process has imported a key, those of its modules that are installed are preloaded for executors."""
 
 
+def list_inherited_modules() -> list[str]:
+    return [
+        name
+        for imported_name, names in _INHERITED_MODULES.items()
+        for name in names
+        if imported_name in sys.modules and find_spec(name)
+    ]
+
+
 class LocalCluster:
     """Three coordinators and some nodes, as processes on this host. Pass address to reorder.connect.
 
@@ -96,13 +105,7 @@ class LocalCluster:
             labels[:MAX_COORDINATOR_COUNT] if len(labels) >= MAX_COORDINATOR_COUNT else []
         )
         self.resources = divide_resources(nodes, data_directory, executors_per_node, memory_limit, disk_limit)
-        inherited_modules = [
-            name
-            for imported_name, names in _INHERITED_MODULES.items()
-            for name in names
-            if imported_name in sys.modules and find_spec(name)
-        ]
-        self.launcher = Launcher(data_directory, [*inherited_modules, *preload])
+        self.launcher = Launcher(data_directory, [*list_inherited_modules(), *preload])
         """Its pid is the ancestor of every process of the cluster."""
         self.data_directory = self.launcher.data_directory
         self.address = str(self.data_directory / CONNECTION_FILE_NAME)

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import psutil
 
-from reorder.deploy.temporary import get_temporary_root
+from reorder.deploy.temporary import get_temporary_root, is_memory_backed
 from reorder.linux import read_boot_id
 from reorder.protocol.sizes import parse_byte_count
 
@@ -16,6 +16,8 @@ MEMORY_FRACTION = 0.5
 """The rest is for the driver, the interpreters, the temporaries of tasks and the page cache."""
 DISK_FRACTION = 0.8
 DISK_TO_MEMORY_RATIO = 20
+DISKLESS_DISK_TO_MEMORY_RATIO = 0.5
+"""Files in RAM count toward the memory limit of a batch job, of which memory_limit is MEMORY_FRACTION."""
 MIN_LIMIT_BYTES = 1 << 20
 
 _CGROUP_ROOT = Path("/sys/fs/cgroup")
@@ -60,7 +62,9 @@ def divide_resources(
     memory_bytes = parse_size(memory_limit, "memory_limit")
     if disk_limit is None:
         disk_share = int(_get_usable_disk(data_directory) * DISK_FRACTION) // node_count
-        disk_limit = min(DISK_TO_MEMORY_RATIO * memory_bytes, disk_share)
+        is_diskless = is_memory_backed(Path(data_directory or get_temporary_root()).expanduser())
+        ratio = DISKLESS_DISK_TO_MEMORY_RATIO if is_diskless else DISK_TO_MEMORY_RATIO
+        disk_limit = max(MIN_LIMIT_BYTES, min(int(ratio * memory_bytes), disk_share))
     return NodeResources(
         check_count(executor_count, "executors_per_node"), memory_bytes, parse_size(disk_limit, "disk_limit")
     )

@@ -43,6 +43,8 @@ class SlurmTask:
     step_id: str
     host_index: int
     host_count: int
+    job_end_time: float | None = None
+    """Slurm reports it from release 23.02."""
 
     @classmethod
     def read_environment(cls, environment: Mapping[str, str]) -> "SlurmTask":
@@ -58,7 +60,12 @@ class SlurmTask:
                 f"the step has {task_count} tasks on {host_count} hosts; pass --ntasks-per-node=1 to srun, "
                 "and --count to this command for several nodes per host"
             )
-        return cls(f"{step_id}.{environment.get('SLURM_RESTART_COUNT', '0')}", host_index, host_count)
+        step_id += f".{environment.get('SLURM_RESTART_COUNT', '0')}"
+        return cls(step_id, host_index, host_count, float(environment.get("SLURM_JOB_END_TIME", 0)) or None)
+
+    @property
+    def job_id(self) -> str:
+        return self.step_id.partition(".")[0]
 
     def get_coordinator_indices(self) -> range:
         return range(self.host_index, MAX_COORDINATOR_COUNT, self.host_count)
@@ -85,8 +92,7 @@ def join_rendezvous(
         path = step_file
         if task.host_index == 0:
             connection = _create_step_file(step_file)
-            with suppress(OSError):  # Lustre has no locks unless it is mounted with them.
-                stack.callback(os.close, lock_directory(directory))
+            stack.callback(os.close, lock_directory(directory))
             with suppress(ClusterError):
                 if not _is_cluster_running(connection_file):
                     create_connection_link(connection_file, step_file)
@@ -115,12 +121,17 @@ def _create_step_file(step_file: Path) -> ConnectionInfo:
 def _remove_files_if_stopped(connection: ConnectionInfo, link: Path, step_file: Path) -> None:
     """step_file is the only copy of the credentials, so it stays unless most coordinators have exited."""
     deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
-    while sum(map(_is_connection_refused, connection.coordinators)) <= MAX_COORDINATOR_COUNT // 2:
+    while not have_coordinators_exited(connection.coordinators):
         if time.monotonic() > deadline:
             return
         time.sleep(0.25)
     remove_connection_link(link, step_file)
     shutil.rmtree(step_file.parent, ignore_errors=True)
+
+
+def have_coordinators_exited(addresses: list[str]) -> bool:
+    """Return whether the hosts of a majority report that nothing listens at the address."""
+    return sum(map(_is_connection_refused, addresses)) > len(addresses) // 2
 
 
 def _is_connection_refused(address: str) -> bool:

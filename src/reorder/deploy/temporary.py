@@ -18,10 +18,17 @@ _DISK_DIRECTORY = "/var/tmp"
 def get_temporary_root() -> Path:
     """Return the system's temporary directory, unless that is a /tmp in RAM, where spilling frees nothing."""
     root = tempfile.gettempdir()
-    file_systems = {mount.mountpoint: mount.fstype for mount in psutil.disk_partitions(all=True)}
-    if root == "/tmp" and file_systems.get(root) == "tmpfs" and os.access(_DISK_DIRECTORY, os.W_OK):
+    if root == "/tmp" and is_memory_backed(Path(root)) and os.access(_DISK_DIRECTORY, os.W_OK):
         return Path(_DISK_DIRECTORY)
     return Path(root)
+
+
+def is_memory_backed(path: Path) -> bool:
+    """Return whether files under path occupy RAM, as everywhere on a diskless host."""
+    file_systems = {Path(mount.mountpoint): mount.fstype for mount in psutil.disk_partitions(all=True)}
+    path = path.resolve()
+    mount_point = next((parent for parent in (path, *path.parents) if parent in file_systems), path)
+    return file_systems.get(mount_point) in ("tmpfs", "ramfs", "rootfs")
 
 
 def create_temporary_directory() -> Path:

@@ -42,8 +42,11 @@ class NodeConfig:
     advertised_host: str = "127.0.0.1"
     port: int = 0
     is_directory_temporary: bool = False
-    is_batch_job: bool = False
-    """SIGTERM to every host is then the ordinary end of the cluster and its data."""
+    job_id: str = ""
+    """In a batch job, SIGTERM to every host is the ordinary end of the cluster and its data."""
+    job_end_time: float | None = None
+    death_timeout: float | None = None
+    """Seconds without an answer from a leader after which the node stops. None waits indefinitely."""
 
     @property
     def arena_bytes(self) -> int:

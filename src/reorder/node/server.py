@@ -55,6 +55,7 @@ class NodeServer:
         self._stopped = asyncio.Event()
         self._is_advance_scheduled = False
         self._is_busy_tick_scheduled = False
+        self._seconds_without_leader = self._last_contact_time = 0.0
         self._check_directory = make_directory_check(config.data_directory)
         block_directory = (config.data_directory / "blocks").resolve()
         self._disk_identity = DiskIdentity(block_directory, config.node_id, self._check_directory)
@@ -106,6 +107,8 @@ class NodeServer:
             dispatch_level=get_dispatch_level(),
             has_data_directory=not config.is_directory_temporary,
             has_unverified_blocks=self._initial_position is None and bool(self._store.get_keys()),
+            job_id=config.job_id,
+            job_end_time=config.job_end_time,
         )
         self._machine = NodeMachine(
             member,
@@ -166,13 +169,18 @@ class NodeServer:
             )
         if isinstance(notice, Rejected):
             raise ClusterError(notice.reason)
+        if self._has_death_timeout_expired():
+            raise ClusterError(
+                f"no leader among coordinators={config.connection.coordinators} answered for "
+                f"death_timeout={config.death_timeout} seconds"
+            )
 
     def _find_handover_failure(self) -> str | None:
         """Return why no other node has taken the blocks, unless the whole cluster is stopping."""
         link, notice = self._machine.link, self._machine.stop_notice
         if notice is None and link.has_drain_timed_out:
             return f"the handover did not finish within {DRAIN_TIMEOUT:.0f} s"
-        if not self._config.is_directory_temporary or self._config.is_batch_job:
+        if not self._config.is_directory_temporary or self._config.job_id:
             return None
         if notice is None:
             return "the coordinators have no leader" if link.is_connected else "no coordinator is reachable"
@@ -227,8 +235,18 @@ class NodeServer:
         self._store.handle_tick(now)
         self._pool.kill_stopped_executors()
         self._transfer_pool.handle_tick()
+        # Ticks are counted, so that a suspension of this process does not count as silence.
+        self._seconds_without_leader += IDLE_TICK_INTERVAL
+        if self._machine.link.last_contact_time != self._last_contact_time:
+            self._seconds_without_leader, self._last_contact_time = 0.0, self._machine.link.last_contact_time
+        if self._has_death_timeout_expired():
+            self._stopped.set()
         self._schedule_advance()
         self._loop.call_later(IDLE_TICK_INTERVAL, self._handle_tick)
+
+    def _has_death_timeout_expired(self) -> bool:
+        timeout = self._config.death_timeout
+        return timeout is not None and self._seconds_without_leader > timeout
 
     def _handle_busy_tick(self) -> None:
         self._is_busy_tick_scheduled = False

@@ -52,6 +52,10 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     """Its blocks outlast a stop."""
     has_unverified_blocks: bool = False
     """It started with blocks and an empty identity file, so the record may not know which shards it has."""
+    job_id: str = ""
+    """Of the batch job that the node runs in, if any."""
+    job_end_time: float | None = None
+    """Unix time of that job's wall time limit, as far as the node knew it when it started."""
 
 
 class Shard(Struct, frozen=True, array_like=True, gc=False):
