@@ -149,7 +149,7 @@ FEATURES = {
         class Bias(Correction): pass
         class Drift(Correction): pass
         def function(item):
-            names = [season.name for season in WARM_SEASONS], [part.__name__ for part in CORRECTIONS]
+            names = {season.name for season in WARM_SEASONS}, {part.__name__ for part in CORRECTIONS}
             return names, type(MONTHS) is set
         ITEMS = [0]
     """,
@@ -244,11 +244,11 @@ FEATURES = {
         SCALE = 2
         function, ITEMS = (lambda item: getattr(sys.modules[__name__], item, 1)), ["SCALE", "OFFSET"]
     """,
-    "set order": """
+    "sets of strings": """
         NAMES = {f"name_{index}" for index in range(20)}
         class Model:
             names = {"all": frozenset(NAMES)}
-        function = lambda item: (list(NAMES), list(Model.names["all"]), list(item), NAMES)
+        function = lambda item: (sorted(NAMES), Model.names["all"], item, NAMES)
         ITEMS = [set(NAMES)]
     """,
     "filled caches": """

@@ -1,6 +1,7 @@
 """The state of the elements of an object array, and the globals of a function that a task returns."""
 
 import gc
+import pickle
 
 import numpy as np
 import pytest
@@ -27,20 +28,12 @@ def call_element(tile):
     return np.array([tile[0]()])
 
 
-COPIED_GLOBALS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy has its own globals")
-
-
 @pytest.mark.parametrize(
     ("element", "location"),
     [
-        pytest.param("get_year", "source", marks=COPIED_GLOBALS),
-        pytest.param("lambda: YEAR", "source", marks=COPIED_GLOBALS),
-        ("functools.partial(lambda: function(0))", "source"),
-        *(
-            pytest.param(element, location, marks=COPIED_GLOBALS)
-            for element in ("get_year", "lambda: YEAR", "functools.partial(lambda: function(0))")
-            for location in ("script", "module")
-        ),
+        (element, location)
+        for element in ("get_year", "lambda: YEAR", "functools.partial(lambda: function(0))")
+        for location in LOCATIONS
     ],
 )
 def test_a_function_in_an_object_array_has_the_globals_of_the_launch(
@@ -95,52 +88,46 @@ def test_autoreload_updates_the_instances_in_an_object_array(client, write_modul
     assert models.map_blocks(lambda tile: np.array([tile[0].predict_value()]), dtype=int).item() == 300
 
 
-@pytest.mark.parametrize(
-    "expression",
-    [
-        "YEAR",
-        "YEAR * SCENARIO.scale * np.max(WEIGHTS) * TABLE['a'][0]",
-        "min(YEAR, get_year())",
-        "YEAR * SERIES['a']",
-        "YEAR * ('a' in NAMES)",
-    ],
-)
-def test_an_unchanged_helper_has_the_globals_of_the_client(client, define_program, expression):
-    source = f"{PROGRAM}    def compute_year(): return {expression}\n"
-    source += "    def function(offset): return lambda: compute_year() + offset\n"
-    program = define_program(source, "script")
-    models = ro.map(program.function, [1, 2])
-    program.YEAR = 2050
-    assert [model() for model in models] == [2051, 2052]
+def expect_refusal():
+    return pytest.raises(pickle.PicklingError, match="would keep its own copy of the global")
 
 
 @pytest.mark.parametrize("location", LOCATIONS)
 @pytest.mark.parametrize(
     "body",
     [
-        "global YEAR; YEAR = offset; return lambda: YEAR",
+        "return lambda: YEAR + offset",
         "global NEW; NEW = offset; return lambda: NEW",
-        "CACHE[offset] = offset; return lambda: CACHE[offset]",
         "SCENARIO.scale = offset; return lambda: SCENARIO.scale",
-        "global YEAR; YEAR = offset; return lambda: read_year()",
-        "return (count := lambda rest=offset: rest and 1 + count(rest - 1))",
+        "return lambda: globals()['YEAR']",
+        "CACHE.update(predict=lambda: CACHE.get('slope')); return CACHE",
+        "model = Scenario(); model.predict = lambda: YEAR; return model",
+        "return get_year, Scenario(), np.array([lambda: YEAR])",
     ],
 )
-def test_a_returned_lambda_keeps_the_state_of_its_task(client, define_program, body, location):
+def test_a_returned_lambda_may_not_use_a_global(client, define_program, body, location):
     program = define_program(f"{PROGRAM}    def function(offset): {body}\n", location)
+    with expect_refusal():
+        ro.map(program.function, [2, 3])
+
+
+@pytest.mark.parametrize("location", LOCATIONS)
+@pytest.mark.parametrize(
+    "result",
+    [
+        "lambda: offset",
+        "lambda: np.abs(offset)",
+        "(count := lambda rest=offset: rest and 1 + count(rest - 1))",
+        "functools.partial(subtract_year, YEAR + offset)",
+    ],
+)
+def test_a_result_may_hold_a_function_without_globals_of_its_own(client, define_program, result, location):
+    source = f"{PROGRAM}    def subtract_year(year): return year - YEAR\n"
+    program = define_program(f"{source}    def function(offset): return {result}\n", location)
     assert [model() for model in ro.map(program.function, [2, 3])] == [2, 3]
 
 
-@pytest.mark.parametrize(
-    "location",
-    [
-        "script",
-        pytest.param(
-            "module",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the helper travels by name"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("location", ["script", "module"])
 @pytest.mark.parametrize(
     "result",
     ["lambda: get_year()", "lambda: function(0)", "lambda: helper()", "lambda call=get_year: call()"],
@@ -148,45 +135,50 @@ def test_a_returned_lambda_keeps_the_state_of_its_task(client, define_program, b
 def test_the_helper_of_a_returned_lambda_keeps_the_state_of_its_task(
     client, define_program, result, location
 ):
+    """The helper cannot keep that state and also be the client's function, so the launch raises."""
     source = (
         f"{PROGRAM}    def fit_model(year): global YEAR; YEAR, helper = year, get_year; return {result}\n"
     )
     program = define_program(source, location)
-    assert [model() for model in ro.map(program.fit_model, [2, 3])] == [2, 3]
+    with expect_refusal():
+        ro.map(program.fit_model, [2, 3])
     assert program.get_year() == 2000
 
 
 @pytest.mark.parametrize("location", LOCATIONS)
-def test_a_lambda_in_a_returned_global_reads_that_global(client, define_program, location):
-    body = "CACHE.update(slope=slope, predict=lambda: CACHE.get('slope')); return CACHE"
-    program = define_program(f"{PROGRAM}    def function(slope): {body}\n", location)
-    assert ro.map(program.function, [5])[0]["predict"]() == 5
-
-
-@pytest.mark.parametrize("step", [1, -1])
-def test_a_helper_that_is_also_returned_is_the_function_of_the_script(client, define_program, step):
-    source = f"{PROGRAM}    def function(offset):\n        global YEAR\n        YEAR = offset\n"
-    program = define_program(f"{source}        return [lambda: get_year(), get_year][::{step}]\n", "script")
-    [result] = ro.map(program.function, [1])
-    assert result[::step][1] is program.get_year
-
-
-def test_a_result_with_a_closure_is_pickled_once(client, define_program):
+def test_a_fitted_model_may_hold_the_functions_of_the_program(client, define_program, location):
     source = f"""{PROGRAM}
-    class Counter:
-        count = 0
-        def __getstate__(self):
-            self.count += 1
-            return vars(self)
-    def function(_): return lambda: get_year(), Counter()
+    import collections, dataclasses
+    def double_result(call):
+        return functools.wraps(call)(lambda: 2 * call())
+    @double_result
+    def get_doubled_year(): return YEAR
+    @dataclasses.dataclass
+    class Fit:
+        helpers: list
+        counts: dict = dataclasses.field(default_factory=lambda: collections.defaultdict(lambda: 0))
+        def predict_value(self): return get_year() + read_year() + self.counts["absent"]
+    def function(_): return Fit([get_year, get_doubled_year])
 """
-    [(_, counter)] = ro.map(define_program(source, "script").function, [1])
-    assert counter.count == 1
+    program = define_program(source, location)
+    [fit] = ro.map(program.function, [1])
+    program.YEAR = 2050
+    assert (type(fit), fit.predict_value()) == (program.Fit, 4100)
+    assert fit.helpers == [program.get_year, program.get_doubled_year]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search does not enter object arrays")
+def test_a_returned_function_that_the_script_has_redefined_raises(client, define_program):
+    program = define_program(PROGRAM, "script")
+    old_function, program.get_year = program.get_year, program.function
+    with pytest.raises(pickle.UnpicklingError, match="would keep its own copy of the global 'YEAR'"):
+        ro.map(lambda function: function, [old_function])
+
+
 def test_a_helper_in_a_returned_object_array_is_the_function_of_the_script(client, define_program):
     source = f"{PROGRAM}    def function(offset):\n        global YEAR\n        YEAR = offset\n"
-    program = define_program(f"{source}        return lambda: get_year(), np.array([get_year])\n", "script")
-    [(_, functions)] = ro.map(program.function, [1])
-    assert functions[0] is program.get_year
+    source += "        return np.array([get_year])\n"
+    source += "    def add_closure(offset): return lambda: get_year(), function(offset)\n"
+    program = define_program(source, "script")
+    assert ro.map(program.function, [1])[0][0] is program.get_year
+    with expect_refusal():
+        ro.map(program.add_closure, [1])

@@ -1,7 +1,8 @@
-"""Each call of reorder.map sees the variables as they were when its item was yielded."""
+"""reorder.map raises if its iterator changes a variable that the calls use, and accepts other iterators."""
 
-import contextlib
+import io
 import itertools
+import logging
 import pickle
 
 import numpy as np
@@ -11,7 +12,6 @@ import scipy.sparse
 import xarray as xr
 
 import reorder as ro
-from reorder.user_code import variable_history
 from tests.integration.test_object_graph import LOCATIONS
 from tests.integration.test_object_graph import define_program as define_program
 from tests.integration.test_user_modules import write_module as write_module
@@ -39,6 +39,10 @@ ASSIGNMENTS = {
 }
 
 
+def expect_refusal(name=""):
+    return pytest.raises(pickle.PicklingError, match=f"changes the variable '{name}.*list\\(items\\)")
+
+
 def format_program(statement, item="lambda: get_slope()", call="item()", length=1):
     return PROGRAM.format(
         statement=statement, expression=ASSIGNMENTS[statement], item=item, call=call, length=length
@@ -48,10 +52,12 @@ def format_program(statement, item="lambda: get_slope()", call="item()", length=
 @pytest.mark.parametrize("location", LOCATIONS)
 @pytest.mark.parametrize(("item", "call"), [("lambda: get_slope()", "item()"), ("0", "get_slope()")])
 @pytest.mark.parametrize("statement", ASSIGNMENTS)
-def test_a_call_has_the_variables_of_its_iteration(client, define_program, statement, item, call, location):
+def test_a_changed_variable_raises(client, define_program, statement, item, call, location):
     module = define_program(format_program(statement, item, call), location)
-    actual = ro.map(module.function, module.generate_items())
-    assert actual == [module.function(item) for item in module.generate_items()]
+    with expect_refusal():
+        ro.map(module.function, module.generate_items())
+    items = list(module.generate_items())
+    assert ro.map(module.function, items) == list(map(module.function, items))
 
 
 def test_a_change_of_a_large_array_between_items_raises(client, define_program):
@@ -60,15 +66,10 @@ def test_a_change_of_a_large_array_between_items_raises(client, define_program):
         ro.map(module.function, module.generate_items())
 
 
-@pytest.mark.parametrize("location", LOCATIONS)
-@pytest.mark.parametrize("statement", ["SLOPE = slope", "Settings.slope = slope"])
-def test_a_rerun_has_the_variables_of_its_iteration(client, define_program, statement, location):
-    module = define_program(format_program(statement, call="1 / item()"), location)
-    with pytest.raises(ZeroDivisionError) as caught:
-        ro.map(module.function, module.generate_items())
-    with pytest.raises(ZeroDivisionError):
-        ro.get_fault(caught.value).rerun_task()
-    assert module.get_slope() == 11
+def test_a_variable_that_returns_to_its_first_value_raises(client, define_program):
+    module = define_program("def function(_): return SEASON", "script")
+    with expect_refusal("SEASON"):
+        ro.map(module.function, (0 for module.SEASON in ("wet", "dry", "wet")))
 
 
 def test_a_lambda_item_keeps_a_global_that_the_task_initialized(client, define_program):
@@ -86,29 +87,15 @@ def test_a_lambda_item_keeps_a_global_that_the_task_initialized(client, define_p
         assert set(ro.map(module.evaluate_model, models)) == {7}
 
 
-def test_an_item_that_its_iterator_registers_keeps_its_identity(client):
-    class Station:
-        pass
-
-    def generate_stations():
-        for index in range(5):
-            weights[station := Station()] = index
-            yield station
-
-    weights = {}
-    actual = ro.map(lambda station: (weights[station], len(weights)), generate_stations())
-    assert actual == [(index, index + 1) for index in range(5)]
-
-
 INDIRECT_PROGRAM = """
     import functools, pandas as pd, threading
     FRAME, CONFIG, TRAIN, TEST = pd.DataFrame({"a": range(5)}), {}, np.zeros(3), np.ones(3)
     GUARDED = {"lock": threading.Lock()}
     def generate_items():
-        global threshold, current, buffer
+        global threshold, current
         for threshold in range(40):
             CONFIG["scale"] = GUARDED["scale"] = read_attribute.scale = threshold
-            current, buffer = (TRAIN, TEST)[threshold % 2], []
+            current = (TRAIN, TEST)[threshold % 2]
             yield threshold
     def read_query(_): return len(FRAME.query("a > @threshold"))
     def read_default(_, options=CONFIG): return options["scale"]
@@ -116,7 +103,6 @@ INDIRECT_PROGRAM = """
     def read_attribute(_): return read_attribute.scale
     def read_guarded(_): return GUARDED["scale"]
     def compare_identity(_): return current is TRAIN
-    def append_item(item): return buffer.append(item) or len(buffer)
     dispatch_item = functools.singledispatch(lambda _: None)
     dispatch_item.register(int, lambda _: threshold)
 """
@@ -131,14 +117,13 @@ INDIRECT_PROGRAM = """
         "read_attribute",
         "read_guarded",
         "compare_identity",
-        "append_item",
         "dispatch_item",
     ],
 )
-def test_a_call_has_the_indirect_variables_of_its_iteration(client, define_program, name):
+def test_a_changed_indirect_variable_raises(client, define_program, name):
     module = define_program(INDIRECT_PROGRAM, "module" if name == "read_guarded" else "script")
-    function = getattr(module, name)
-    assert ro.map(function, module.generate_items()) == list(map(function, module.generate_items()))
+    with expect_refusal():
+        ro.map(getattr(module, name), module.generate_items())
 
 
 class Station:
@@ -157,21 +142,6 @@ LARGE_OBJECTS = {
 }
 
 
-@pytest.mark.parametrize("name", LARGE_OBJECTS)
-def test_a_change_of_a_large_object_raises_although_it_is_undone(client, monkeypatch, name):
-    monkeypatch.setattr(variable_history, "MAX_HISTORY_BYTES", 8 << 20)
-    create_object, assign_value = LARGE_OBJECTS[name]
-    large_object = create_object()
-
-    def generate_items():
-        for value in (0, 0, 0, 1, 0):
-            assign_value(large_object, value)
-            yield value
-
-    with pytest.raises(pickle.PicklingError, match="changes the variable 'large_object'"):
-        ro.map(lambda _: len(large_object), generate_items())
-
-
 OBJECT_READERS = {
     "array": lambda values: values[-1],
     "frame": lambda frame: frame.iloc[0, 0],
@@ -181,27 +151,11 @@ OBJECT_READERS = {
 
 
 @pytest.mark.parametrize("name", LARGE_OBJECTS)
-def test_an_undone_change_of_a_large_object_is_not_missed_at_the_default_limit(client, name):
+def test_a_change_of_a_large_object_raises(client, name):
     create_object, assign_value = LARGE_OBJECTS[name]
-    large_object, read_value, expected = create_object(), OBJECT_READERS[name], [0, 0, 0, 1, 0]
-
-    def generate_items():
-        for value in expected:
-            assign_value(large_object, value)
-            yield value
-
-    with pytest.raises(pickle.PicklingError) if name == "instances" else contextlib.nullcontext():
-        assert ro.map(lambda _: read_value(large_object), generate_items()) == expected
-
-
-def test_a_few_changes_of_a_large_object_are_replayed(client):
-    def generate_items():
-        for value in (0, 0, 1, 1, 0):
-            set_cell(frame, value)
-            yield value
-
-    frame = pd.DataFrame({"a": np.zeros(LARGE_LENGTH)})
-    assert ro.map(lambda _: frame.a.sum(), generate_items()) == [0, 0, 1, 1, 0]
+    large_object, read_value = create_object(), OBJECT_READERS[name]
+    with expect_refusal():
+        ro.map(lambda _: read_value(large_object), (assign_value(large_object, value) for value in (0, 0, 1)))
 
 
 def test_an_object_whose_pickle_counts_its_calls_is_constant(client):
@@ -212,11 +166,10 @@ def test_an_object_whose_pickle_counts_its_calls_is_constant(client):
 @pytest.mark.parametrize("filename", ["input.nc", "input.zarr"])
 @pytest.mark.parametrize("read_variable", [np.asarray, xr.DataArray.load])
 @pytest.mark.filterwarnings("ignore:Consolidated metadata")
-def test_loading_a_variable_is_no_change_but_writing_to_it_is(client, tmp_path, filename, read_variable):
+def test_loading_a_variable_is_no_change(client, tmp_path, filename, read_variable):
     def generate_names():
         for name in dataset:
-            values = np.asarray(read_variable(dataset[name]))
-            values[0] += name == "f"
+            read_variable(dataset[name])
             yield name
 
     source = xr.Dataset(dict.fromkeys("abcdefg", ("x", np.zeros(LARGE_LENGTH))))
@@ -271,55 +224,56 @@ def test_an_iterator_may_read_large_objects(client, tmp_path, kind):
     assert ro.map(lambda index: index + len(objects), indices) == [3, 4, 5]
 
 
-@pytest.mark.parametrize(
-    ("create_items", "expected_count"),
-    [
-        (lambda: itertools.product(range(5), range(4)), 0),
-        (lambda: enumerate(zip(np.arange(20), [0] * 20, strict=True)), 0),
-        (lambda: enumerate(index for index in range(20)), 1),
-    ],
-)
-def test_a_constant_table_is_not_copied_for_each_item(client, monkeypatch, create_items, expected_count):
-    table, copies, copy_value = {0: 0.5}, [], variable_history._ValuePickler
-    monkeypatch.setattr(
-        variable_history, "_ValuePickler", lambda item: copies.append(item) or copy_value(item)
-    )
-    assert ro.map(lambda _: table[0], create_items()) == [0.5] * 20
-    assert sum(item is table for item in copies) == expected_count
+PIPELINE_PROGRAM = """
+    import functools
+    COUNT, LOG = 0, []
+    @functools.cache
+    def get_offset(index): return index
+    class Pipeline:
+        def __init__(self): self.count, self.scale = 0, 2
+        @functools.cached_property
+        def weight(self): return 1
+        def __iter__(self):
+            global COUNT
+            for index in range(4):
+                COUNT += 1
+                self.count += index and self.weight
+                LOG.append(get_offset(index))
+                yield index
+        def process_item(self, item): return self.weight * self.scale * item + get_offset(0)
+        def report_progress(self): return COUNT, self.count, LOG
+"""
 
 
-class Pipeline:
-    state = None
+@pytest.mark.parametrize("location", ["script", "module"])
+def test_an_iterator_may_count_and_fill_caches(client, define_program, location):
+    pipeline = define_program(PIPELINE_PROGRAM, location).Pipeline()
+    assert ro.map(pipeline.process_item, pipeline) == [0, 2, 4, 6]
+    assert pipeline.report_progress() == (4, 3, [0, 1, 2, 3])
 
-    def generate_items(self, update_state):
-        for index in range(12):
-            self.state, self.scale = update_state(self.state, index), index
+
+def test_an_iterator_may_log_and_draw_from_a_captured_generator(client):
+    def generate_numbers():
+        for index in range(4):
+            logger.warning("item %d is %f", index, generator.random())
             yield index
 
-
-STATE_UPDATES = {
-    "history": lambda _, index: np.full(1_000_000, index) if index else None,
-    "in place": lambda state, index: np.zeros(LARGE_LENGTH) if state is None else np.add(state, 1, out=state),
-    "unpicklable": lambda _, index: (item for item in ()) if index % 11 else None,
-}
+    logger, generator = logging.getLogger("own.iterator"), np.random.default_rng(0)
+    results = ro.map(lambda index: (logger.name, index + int(generator.random())), generate_numbers())
+    assert results == [("own.iterator", index) for index in range(4)]
 
 
-@pytest.mark.parametrize("name", STATE_UPDATES)
-def test_an_attribute_that_cannot_be_replayed_raises_only_if_it_is_used(client, name):
-    def map_items(function):
-        return ro.map(function, pipeline.generate_items(STATE_UPDATES[name]))
+def test_common_iterators_are_accepted(client, tmp_path):
+    frame = pd.DataFrame({"key": [1, 1, 2], "value": [1, 2, 4]})
+    assert ro.map(lambda pair: pair[1].value.sum() + len(frame), frame.groupby("key")) == [6, 7]
+    assert ro.map(lambda pair: pair[1].value + len(frame), frame.iterrows()) == [4, 5, 7]
+    array = xr.DataArray([1, 2, 4], {"key": ("x", [1, 1, 2])}, "x")
+    assert ro.map(lambda pair: int(pair[1].sum()) + array.size, array.groupby("key")) == [6, 7]
+    assert ro.map(len, (list(group) for _, group in itertools.groupby("aab"))) == [2, 1]
+    (tmp_path / "a.txt").touch()
+    assert ro.map(lambda path: path.relative_to(tmp_path).name, tmp_path.glob("*.txt")) == ["a.txt"]
 
-    def read_attributes(_):
-        return pipeline.scale, pipeline.state is None
 
-    def catch_error(_):
-        with contextlib.suppress(Exception):
-            return pipeline.state[0]
-
-    pipeline = Pipeline()
-    expected = list(map(read_attributes, pipeline.generate_items(STATE_UPDATES[name])))
-    assert map_items(read_attributes) == expected
-    with pytest.raises(pickle.PicklingError, match="changes the variable 'state'"):
-        map_items(lambda _: pipeline.state is None or pipeline.state[0])
-    with pytest.raises(pickle.PicklingError, match="changes the variable 'state'"):
-        map_items(catch_error)
+def test_a_progress_bar_is_accepted(client):
+    progress_bar = pytest.importorskip("tqdm").tqdm(range(-3, 0), file=io.StringIO())
+    assert ro.map(abs, progress_bar) == [3, 2, 1]

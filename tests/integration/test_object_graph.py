@@ -1,6 +1,5 @@
 """A task loads one copy of the user's objects, with the structure that they have in the client."""
 
-import copy
 import csv
 import functools
 import importlib
@@ -83,7 +82,9 @@ def test_an_iterator_may_change_the_item_that_it_has_yielded(client):
         for settings["year"] in range(3):
             yield settings
 
-    assert ro.map(lambda item: item["year"] + len(settings), iterate_items()) == [1, 2, 3]
+    assert ro.map(lambda item: item["year"], iterate_items()) == [0, 1, 2]
+    with pytest.raises(pickle.PicklingError, match="changes the variable 'settings'"):
+        ro.map(lambda item: item["year"] + len(settings), iterate_items())
 
 
 def test_a_method_of_an_item_sees_an_inherited_variable(client, monkeypatch):
@@ -392,27 +393,15 @@ def test_an_interning_class_with_getnewargs_loads_in_tasks(
 
 
 @pytest.mark.parametrize("set_type", [set, frozenset])
-def test_the_type_of_a_large_captured_set_equals_the_builtin_type(client, set_type):
-    def describe_set(_):
-        value_type = type(values)
-        tests = (
-            value_type == set_type,
-            value_type != set_type,
-            value_type in (set,),
-            value_type in {frozenset},
-        )
-        return *tests, value_type.__name__, values.__class__ is set_type, list(values), copy.deepcopy(values)
-
-    values = set_type(map(str, range(100)))
-    assert ro.map(describe_set, [0]) == [describe_set(0)]
+@pytest.mark.parametrize("length", [2, 100])
+def test_a_captured_set_has_its_type_and_elements(client, set_type, length):
+    values = set_type([int, *map(str, range(length - 1))])
+    assert ro.map(lambda _: (type(values) is set_type, values), [0]) == [(True, values)]
 
 
-@pytest.mark.parametrize("length", [2, 3, 7, 20, 64])
-def test_a_captured_set_has_the_exact_type_and_the_clients_order(client, length):
-    values = {int, *map(str, range(length - 1))}
-    assert ro.map(lambda _: (type(values) is set, list(values), "0" in values), [0]) == [
-        (True, list(values), True)
-    ]
+def test_all_tasks_iterate_over_a_captured_set_of_strings_in_one_order(client):
+    names = set(map(str, range(100)))
+    assert len(set(ro.map(lambda _: tuple(names), range(24)))) == 1
 
 
 @pytest.mark.parametrize("location", LOCATIONS)

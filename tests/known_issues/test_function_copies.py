@@ -1,24 +1,22 @@
 """Functions that are copied with their state, where a sequential program has only one."""
 
 import copy
-import pickle
 
 import numpy as np
 import pytest
 
 import reorder as ro
+from tests.integration.test_function_globals import expect_refusal
 from tests.integration.test_object_graph import define_program as define_program
 from tests.integration.test_user_modules import write_module as write_module
 
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a returned lambda has its own globals")
 def test_a_returned_lambda_has_the_globals_of_the_client(client, define_program):
     script = define_program("YEAR = 2000\ndef create_model(offset): return lambda: YEAR + offset", "script")
-    (model,) = ro.map(script.create_model, [1])
-    script.YEAR = 2050
-    assert model() == 2051
+    with expect_refusal():
+        ro.map(script.create_model, [1])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each subtask has an empty cache")
@@ -39,7 +37,6 @@ def test_a_function_with_effects_keeps_its_cache_between_tiles(define_program, t
     assert len(log_path.read_text()) <= 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal pickles share their loaded elements")
 def test_a_deep_copy_of_an_object_array_has_its_own_elements(client, define_program):
     script = define_program("class Scenario:\n    def __init__(self): self.scale = 1", "script")
     baseline = ro.asarray(np.array([script.Scenario()]))
@@ -47,7 +44,6 @@ def test_a_deep_copy_of_an_object_array_has_its_own_elements(client, define_prog
     assert baseline.map_blocks(lambda tile: np.array([tile[0].scale]), dtype=int).item() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal pickles share their loaded elements")
 def test_equal_object_arrays_have_their_own_elements(client, define_program):
     script = define_program("class Scenario:\n    def __init__(self): self.scale = 2", "script")
     baseline, other = (ro.asarray(np.array([script.Scenario()])) for _ in range(2))
@@ -72,7 +68,6 @@ FITTING_PROGRAM = """
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the helper resolves to that of the client")
 @pytest.mark.parametrize(
     ("result", "location"),
     [
@@ -81,22 +76,18 @@ FITTING_PROGRAM = """
         ("[lambda: HELPERS[0]()]", "script"),
         ("[lambda: get_year(), get_year]", "script"),
         ("[lambda: get_cached_year()]", "module"),
+        ("[lambda: get_cached_year()]", "script"),
     ],
 )
 def test_an_indirect_helper_keeps_the_globals_of_its_task(client, define_program, result, location):
     program = define_program(FITTING_PROGRAM.format(result=result), location)
-    assert ro.map(program.fit_model, [2050])[0][0]() == 2050
+    with expect_refusal():
+        ro.map(program.fit_model, [2050])
 
 
-@pytest.mark.xfail(strict=True, raises=pickle.PicklingError, reason="a cached function pickles by name")
-def test_a_returned_closure_may_call_a_cached_function_of_the_script(client, define_program):
-    program = define_program(FITTING_PROGRAM.format(result="lambda: get_cached_year()"), "script")
-    assert ro.map(program.fit_model, [2050])[0]() == 2050
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search does not enter object arrays")
 def test_a_helper_in_a_returned_data_frame_is_the_function_of_the_script(client, define_program):
+    program = define_program(FITTING_PROGRAM.format(result="pandas.DataFrame([get_year])"), "script")
+    assert ro.map(program.fit_model, [2050])[0].iloc[0, 0] is program.get_year
     result = "lambda: get_year(), pandas.DataFrame([get_year])"
-    program = define_program(FITTING_PROGRAM.format(result=result), "script")
-    [(model, frame)] = ro.map(program.fit_model, [2050])
-    assert (model(), frame.iloc[0, 0]) == (2050, program.get_year)
+    with expect_refusal():
+        ro.map(define_program(FITTING_PROGRAM.format(result=result), "script").fit_model, [2050])

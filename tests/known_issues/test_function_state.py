@@ -20,13 +20,16 @@ from tests.integration.test_installed_packages import client as client
 from tests.integration.test_installed_packages import cluster as cluster
 from tests.integration.test_installed_packages import install_module as install_module
 from tests.integration.test_installed_packages import root as root
+from tests.integration.test_map_iterators import expect_refusal
 from tests.integration.test_object_graph import define_program as define_program
 from tests.integration.test_unnamed_state import COMPUTED_IMPORT_PROGRAM
 from tests.integration.test_user_modules import write_module as write_module
 
-pytestmark = [pytest.mark.long, pytest.mark.xfail(strict=True, raises=AssertionError)]
+pytestmark = pytest.mark.long
+OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError)
 
 
+@OPEN_BUG
 def test_a_changed_cached_object_of_a_package_reaches_tasks(install_module):
     source = """
         import functools, types
@@ -39,6 +42,7 @@ def test_a_changed_cached_object_of_a_package_reaches_tasks(install_module):
     assert ro.map(module.get_scale, ["ocean"]) == [2]
 
 
+@OPEN_BUG
 def test_a_large_cache_of_the_user_reaches_tasks(client, write_module):
     source = """
         import functools, numpy
@@ -51,6 +55,7 @@ def test_a_large_cache_of_the_user_reaches_tasks(client, write_module):
     assert ro.map(lambda index: module.get_field()[index], [0]) == [1]
 
 
+@OPEN_BUG
 def test_a_successful_launch_leaves_no_change_in_numpy(client):
     def count_items(_):
         return len(np.polynomial.Chebyshev([1])._superscript_mapping)
@@ -60,6 +65,7 @@ def test_a_successful_launch_leaves_no_change_in_numpy(client):
     assert ro.map(count_items, range(12)) == expected
 
 
+@OPEN_BUG
 def test_a_computed_path_is_checked_although_the_clock_of_its_server_is_behind(client, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (path := Path("scale_0")).write_text("1")
@@ -75,6 +81,7 @@ def test_a_computed_path_is_checked_although_the_clock_of_its_server_is_behind(c
         )
 
 
+@OPEN_BUG
 def test_a_directory_into_which_a_deferred_function_writes_is_checked(client, tmp_path):
     def count_inputs(list_directory=os.listdir):
         (tmp_path / "report").write_text("done")
@@ -89,11 +96,13 @@ def test_a_large_captured_set_has_the_exact_type(client):
     assert ro.map(lambda _: type(value_types) is set, [0]) == [True]
 
 
+@OPEN_BUG
 def test_unnamed_state_of_a_platform_package_reaches_tasks(client, monkeypatch):
     monkeypatch.setitem(np.typecodes, "Float", "d")
     assert ro.map(lambda name: getattr(np, name)["Float"], ["typecodes"]) == ["d"]
 
 
+@OPEN_BUG
 def test_a_replaced_handle_without_a_path_reaches_tasks(client, write_module):
     source = """
         def generate_numbers(number): yield number
@@ -105,6 +114,7 @@ def test_a_replaced_handle_without_a_path_reaches_tasks(client, write_module):
     assert ro.map(module.take_number, [0]) == [2]
 
 
+@OPEN_BUG
 def test_a_module_whose_whole_name_is_computed_has_the_clients_globals(tmp_path):
     (tmp_path / "own_scenario_1.py").write_text("SCALE = 1")
     program = COMPUTED_IMPORT_PROGRAM.replace('f"own_', 'f"{chr(111)}wn_')
@@ -112,17 +122,20 @@ def test_a_module_whose_whole_name_is_computed_has_the_clients_globals(tmp_path)
 
 
 def test_a_late_change_of_a_large_array_that_is_undone_raises(client):
+    """A change that stays raises. After one that is undone, the calls see the values of list(items)."""
     values = np.zeros(2 << 20)
 
-    def generate_items():
-        for index in range(102):
+    def generate_items(item_count):
+        for index in range(item_count):
             values[0] = index == 100
             yield index
 
-    with suppress(pickle.PicklingError):
-        assert ro.map(lambda _: values[0], generate_items())[100] == 1
+    assert ro.map(lambda _: values[0], generate_items(102)) == [values[0] for _ in list(generate_items(102))]
+    with expect_refusal("values"):
+        ro.map(lambda _: values[0], generate_items(101))
 
 
+@OPEN_BUG
 def test_a_change_of_an_unpicklable_object_of_a_package_reaches_tasks(install_module):
     source = """
         import sqlite3
@@ -149,7 +162,8 @@ def test_an_iterator_may_fill_a_cache_of_a_huge_object(client):
 
 def test_each_call_has_the_package_state_of_its_item(install_module):
     module = install_module("item_scales", "SCALE = 1\ndef get_scale(_): return SCALE")
-    assert ro.map(module.get_scale, (0 for module.SCALE in (2, 3))) == [2, 3]
+    with expect_refusal("SCALE"):
+        ro.map(module.get_scale, (0 for module.SCALE in (2, 3)))
 
 
 @pytest.mark.parametrize(
@@ -161,6 +175,7 @@ def test_each_call_has_the_package_state_of_its_item(install_module):
         ("[SCALE]", 1, "source"),
     ],
 )
+@OPEN_BUG
 def test_each_entry_of_a_cache_of_the_user_reaches_tasks(
     client, define_program, result, entry_count, location
 ):
@@ -197,8 +212,8 @@ def test_a_formatter_has_the_globals_of_its_item(client, define_program):
         def function(value): return pandas.Series([value]).to_string(index=False)
     """
     program = define_program(source, "script")
-    with pd.option_context("display.float_format", program.format_value):
-        assert ro.map(program.function, (1.234 for program.DIGIT_COUNT in (1, 2))) == ["1.2", "1.23"]
+    with pd.option_context("display.float_format", program.format_value), expect_refusal("DIGIT_COUNT"):
+        ro.map(program.function, (1.234 for program.DIGIT_COUNT in (1, 2)))
 
 
 def test_a_formatter_that_is_set_once_has_the_closure_variables_of_its_item(client):
@@ -210,6 +225,8 @@ def test_a_formatter_that_is_set_once_has_the_closure_variables_of_its_item(clie
             digit_count += 1
             yield 1.234
 
-    with pd.option_context("display.float_format", lambda value: f"{value:.{digit_count}f}"):
-        results = ro.map(lambda value: pd.Series([value]).to_string(index=False), generate_values())
-    assert results == ["1.2", "1.23"]
+    with (
+        pd.option_context("display.float_format", lambda value: f"{value:.{digit_count}f}"),
+        expect_refusal("digit_count"),
+    ):
+        ro.map(lambda value: pd.Series([value]).to_string(index=False), generate_values())

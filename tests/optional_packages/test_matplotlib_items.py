@@ -38,5 +38,5 @@ def test_change_of_the_captured_figure_after_a_yield_raises():
             yield axes
 
     figure = create_figure(1)
-    with pytest.raises(pickle.PicklingError, match="has changed since"):
+    with pytest.raises(pickle.PicklingError, match="changes the variable 'figure'"):
         ro.map(lambda axes: figure.axes.index(axes), generate_axes())

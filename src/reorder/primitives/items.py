@@ -3,24 +3,18 @@
 import io
 import pickle
 import struct
-import sys
 from collections.abc import Callable, Iterable, Sequence, Sized
 from contextlib import suppress
-from functools import cache, partial
+from functools import partial
 from itertools import combinations, permutations, product
-from types import FunctionType, SimpleNamespace
 from typing import Any
 
-import cloudpickle
 import numpy as np
 from numpy.typing import NDArray
 
 from reorder.primitives.exceptions import load_in_client
 from reorder.primitives.execution import send_result
 from reorder.primitives.payload import Payload, pack_object, pack_watched_object
-from reorder.user_code.cache_entries import list_plain_data
-from reorder.user_code.class_loading import ClassReferenceMixin
-from reorder.user_code.code_facts import copy_function
 from reorder.user_code.installed_code import record_named_files
 from reorder.user_code.item_pickling import (
     PickledItem,
@@ -30,23 +24,9 @@ from reorder.user_code.item_pickling import (
     load_item,
     pickle_item,
 )
-from reorder.user_code.item_settings import SettingsRecorder, override_settings
+from reorder.user_code.iterator_changes import IteratorWatch
 from reorder.user_code.library_caches import is_callback_registry
-from reorder.user_code.reductions import reduce_extended_instance
-from reorder.user_code.returned_closures import (
-    find_outer_functions,
-    has_client_globals,
-    is_user_closure,
-    list_helpers,
-)
-from reorder.user_code.struct_classes import reduce_returned_struct
-from reorder.user_code.value_identity import compute_value_digest
-from reorder.user_code.variable_history import (
-    VariableHistory,
-    VariableRecorder,
-    assign_variables,
-    check_source_owners,
-)
+from reorder.user_code.result_pickling import ClassReferencePickler, ResultPickler
 
 MAX_RESULT_BYTES = 64 << 20
 INDEX_BYTES = 8
@@ -67,20 +47,17 @@ _PLAIN_ITERATOR_TYPES = (
 def pack_items(function: Callable[[Any], Any], items: Iterable[Any]) -> tuple[Payload, list[PickledItem]]:
     """Return the kernel and the items. Both are pickled again if they turn out to have data in common."""
     shared, values, pickled_items = SharedObjects(), [], []
-    recorder, can_run_code = VariableRecorder(function), _can_run_code(items)
-    settings_recorder = SettingsRecorder()
+    watch, can_run_code = None, _can_run_code(items)
     for item in items:  # An iterator may change an item after it has yielded it.
         values.append(item)
         shared_count = len(shared.values)
         pickled_items.append(pickle_item(item, shared))
         if can_run_code:
-            recorder.record_item(shared.values[shared_count:])
-            settings_recorder.record_item()
+            watch = watch or IteratorWatch(function)
+            watch.check_item(shared.values[shared_count:])
+    if watch:
+        watch.check_final_state()
     apply = partial(apply_to_item, function)
-    if histories := recorder.finish_recording():
-        apply = partial(apply_with_variables, recorder.root, histories)
-    if has_settings := any(settings := settings_recorder.finish_recording()):
-        apply = partial(apply_with_settings, apply)
     common_ids = find_common_generators(pickled_items)
     # Pickling the kernel advances the generators that it reaches.
     states = [
@@ -89,8 +66,6 @@ def pack_items(function: Callable[[Any], Any], items: Iterable[Any]) -> tuple[Pa
     ]
     watched_ids = {key: key in common_ids for item in pickled_items for key in item.mutable_objects}
     kernel = pack_watched_object(partial(apply, tuple(shared.values)), watched_ids)
-    if histories and (manifest := kernel.get_manifest()):
-        check_source_owners(histories, manifest.sources)
     if forced_ids := {key for key, is_shared in watched_ids.items() if is_shared}:
         indices = [
             index
@@ -105,11 +80,6 @@ def pack_items(function: Callable[[Any], Any], items: Iterable[Any]) -> tuple[Pa
         for index in indices:
             pickled_items[index] = pickle_item(values[index], shared, states[index])
         kernel = pack_object(partial(apply, tuple(shared.values)))
-    if has_settings:
-        pickled_items = [
-            item._replace(data=item.data + data + _LENGTH.pack(len(data)))
-            for item, data in zip(pickled_items, settings, strict=True)
-        ]
     return kernel, pickled_items
 
 
@@ -143,69 +113,15 @@ def encode_item(index: int, pickled_item: bytes) -> bytes:
     return index.to_bytes(INDEX_BYTES) + pickled_item
 
 
-def _is_script_definition(function: FunctionType) -> bool:
-    is_global = function.__module__ == "__main__" and function.__qualname__.isidentifier()
-    return is_global and not function.__closure__
-
-
-def _describe_function(function: FunctionType) -> object:
-    state = function.__defaults__ or (), function.__kwdefaults__ or {}, vars(function)
-    return function.__code__, compute_value_digest(state) if list_plain_data(state) else id(function)
-
-
-def _select_script_function(copy: FunctionType) -> Any:
-    """Return the script's own function, unless it differs from copy."""
-    original = getattr(sys.modules["__main__"], copy.__qualname__, None)
-    is_equal = type(original) is FunctionType and _describe_function(original) == _describe_function(copy)
-    return original if is_equal else copy
-
-
-def _select_helper(copy: FunctionType) -> Any:
-    """Like _select_script_function, but keep copy if its task has changed a global that it names."""
-    return _select_script_function(copy) if has_client_globals(copy) else copy
-
-
-class _ResultPickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, *arguments: Any, result: object, **options: Any) -> None:
-        super().__init__(*arguments, **options)
-        self._find_outer_functions = cache(partial(find_outer_functions, result))
-        self._copies: dict[FunctionType, FunctionType] = {}
-        self._helpers: set[FunctionType] = set()
-        """The functions that a closure of the result may call, directly or through each other."""
-
-    def reducer_override(self, value: Any) -> Any:
-        if (
-            type(value) is FunctionType
-            and _is_script_definition(value)
-            and self._copies.get(value) is not value
-        ):
-            # pickle would replace the result of a reduction that contains value itself.
-            copy = self._copies.setdefault(value, copy_function(value))
-            self._copies[copy] = copy
-            if value not in self._helpers or value in self._find_outer_functions():
-                return _select_script_function, (copy,)
-            self._helpers.update(list_helpers(value))
-            return _select_helper, (copy,)
-        if type(value) is FunctionType and is_user_closure(value):
-            self._helpers.update(list_helpers(value))
-        is_class = issubclass(type(value), type)
-        reduction = reduce_returned_struct(value) if is_class else reduce_extended_instance(value)
-        return super().reducer_override(value) if reduction is NotImplemented else reduction
-
-
-class _ClassReferencePickler(ClassReferenceMixin, _ResultPickler):
-    pass
-
-
 def encode_result(result: object) -> bytes:
     """Return the pickle and then each large buffer. Each is preceded by its length and by padding."""
     # Classes travel by value if cloudpickle accepts them, because the client may have freed its originals.
     with suppress(pickle.PicklingError, TypeError, AttributeError):
-        return _encode_with_pickler(_ResultPickler, result)
-    return _encode_with_pickler(_ClassReferencePickler, result)
+        return _encode_with_pickler(ResultPickler, result)
+    return _encode_with_pickler(ClassReferencePickler, result)
 
 
-def _encode_with_pickler(pickler_type: type[_ResultPickler], result: object) -> bytes:
+def _encode_with_pickler(pickler_type: type[ResultPickler], result: object) -> bytes:
     buffers: list[memoryview] = []
 
     def is_in_band(buffer: pickle.PickleBuffer) -> bool:
@@ -213,7 +129,7 @@ def _encode_with_pickler(pickler_type: type[_ResultPickler], result: object) -> 
             buffers.append(view)
         return view.nbytes < MIN_SEPARATE_BUFFER_BYTES
 
-    pickler_type(file := io.BytesIO(), protocol=5, buffer_callback=is_in_band, result=result).dump(result)
+    pickler_type(file := io.BytesIO(), is_in_band).dump(result)
     data: Any = file.getvalue()
     parts, offset = [_LENGTH.pack(len(data)), data], _LENGTH.size + len(data)
     for view in buffers:
@@ -255,24 +171,3 @@ def apply_to_item(
         )
     send_result(data)
     return np.ones(1, bool)
-
-
-def apply_with_variables(
-    root: SimpleNamespace,
-    histories: list[VariableHistory],
-    shared_values: Sequence[Any],
-    encoded_item: NDArray[np.uint8],
-) -> NDArray[np.bool_]:
-    """Like apply_to_item, with the root and the histories of a VariableRecorder."""
-    with assign_variables(histories, int.from_bytes(encoded_item.data[:INDEX_BYTES])):
-        return apply_to_item(root.function, shared_values, encoded_item)
-
-
-def apply_with_settings(
-    apply: Callable[..., NDArray[np.bool_]], shared_values: Sequence[Any], encoded_item: NDArray[np.uint8]
-) -> NDArray[np.bool_]:
-    """Call apply for an item that ends with its settings and their length, which load_item ignores."""
-    stop = len(encoded_item) - _LENGTH.size
-    start = stop - _LENGTH.unpack(encoded_item[stop:].tobytes())[0]
-    with override_settings(encoded_item[start:stop].tobytes()):
-        return apply(shared_values, encoded_item[:start])

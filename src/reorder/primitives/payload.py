@@ -16,6 +16,7 @@ from reorder.user_code.class_loading import load_with_protection
 from reorder.user_code.classification import CodeManifest, merge_manifests
 from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.function_keys import make_function_key
+from reorder.user_code.item_pickling import copy_object_array
 from reorder.user_code.number_arguments import bind_numbers, split_numbers
 from reorder.user_code.platform_patches import get_platform_watch
 from reorder.user_code.task_scope import get_task_scope
@@ -102,12 +103,14 @@ def pack_object(value: object) -> Payload:
 
 
 def pack_object_array(values: object) -> Payload:
-    """Like pack_object, but keep instances of the user's classes loaded, so that autoreload updates them."""
+    """Like pack_object, but keep a copy that refers to the user's code, which each launch pickles again."""
+    copy = None
+    with suppress(Exception):  # pack_object or the first use of the array raises the error.
+        copy = copy_object_array(values)  # pack_object advances the generators among the elements.
     payload = pack_object(values)
-    if (manifest := payload.get_manifest()) and manifest.has_user_code:
-        with suppress(Exception):  # The first use of the array raises the error of unpickling.
-            return _ObjectArrayPayload(payload.data, payload.load())
-    return payload
+    manifest = payload.get_manifest()
+    has_code = manifest is not None and manifest.has_user_code
+    return _ObjectArrayPayload(payload.data, copy) if has_code and copy is not None else payload
 
 
 def pack_watched_object(value: object, watched_ids: dict[int, bool]) -> Payload:

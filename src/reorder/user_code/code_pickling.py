@@ -219,7 +219,9 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return None
         if id(value) in self.watched_ids:
             self.watched_ids[id(value)] = True
-        return self._substitutes.find_substitute(value) if type(value) in (float, set, frozenset) else None
+        if type(value) in (set, frozenset):
+            self._classifier.record_set(value)
+        return self._substitutes.find_substitute(value) if type(value) is float else None
 
     def reducer_override(self, value: Any) -> Any:
         value_type = type(value)

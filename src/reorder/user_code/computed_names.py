@@ -2,7 +2,7 @@
 
 import re
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from types import ModuleType, NoneType
 from typing import Any, NoReturn
 
@@ -15,28 +15,19 @@ _IDENTIFIER = re.compile(r"\w+")
 _QUERY_VARIABLE = re.compile(r"@(\w+)")
 
 
-class UnsentValue:
-    """Any use of it raises create_error(message)."""
-
-    def __init__(self, create_error: Callable[[str], Exception], message: str) -> None:
-        self._error = create_error, message
-
-    def __getattribute__(self, *arguments: Any, **keywords: Any) -> NoReturn:
-        create_error, message = object.__getattribute__(self, "_error")
-        raise create_error(message)
-
-    __bool__ = __call__ = __eq__ = __getitem__ = __hash__ = __len__ = __repr__ = __getattribute__
-
-
-class UnsentGlobal(UnsentValue):
-    """Stands for a global of the script, so that globals() has the client's keys."""
+class UnsentGlobal:
+    """Stands for a global of the script, so that globals() has the client's keys. Any use of it raises."""
 
     def __init__(self, name: str) -> None:
-        message = (
-            f"the function looked up the global {name!r} by a computed name, so its value was not sent. "
-            "Name it in the function, or pass it as an argument"
+        self._name = name
+
+    def __getattribute__(self, *arguments: Any, **keywords: Any) -> NoReturn:
+        raise RuntimeError(
+            f"the function looked up the global {object.__getattribute__(self, '_name')!r} by a computed "
+            "name, so its value was not sent. Name it in the function, or pass it as an argument"
         )
-        UnsentValue.__init__(self, RuntimeError, message)
+
+    __bool__ = __call__ = __eq__ = __getitem__ = __hash__ = __len__ = __repr__ = __getattribute__
 
 
 def can_list_globals(facts: CodeFacts) -> bool:

@@ -4,10 +4,14 @@ Each item has a pickle of its own, which refers by index to the objects that tra
 code, the objects that the function reaches too, and the generators that several items hold.
 """
 
+import io
+import pickle
 import random
 import sys
 from collections import Counter
 from collections.abc import Sequence
+from datetime import date, datetime, timedelta
+from decimal import Decimal
 from types import BuiltinFunctionType, CellType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -22,10 +26,10 @@ from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, SCALAR_TYPES, i
 from reorder.user_code.random_streams import is_global_generator, reduce_generator
 from reorder.user_code.reductions import list_function_arguments
 from reorder.user_code.user_modules import get_package_name, is_user_code
-from reorder.user_code.variable_history import ReferenceUnpickler
 
 _PICKLING_PACKAGES = sys.stdlib_module_names | {"cloudpickle", "numpy", "reorder"}
 """An item names their definitions itself, so that a retry with other types of data has the same kernel."""
+_IMMUTABLE_TYPES = SCALAR_TYPES | {date, datetime, timedelta, Decimal}
 
 
 class SharedObjects:
@@ -155,10 +159,28 @@ def find_common_generators(items: Sequence[PickledItem]) -> set[int]:
     return {key for key, count in counts.items() if count > 1}
 
 
+class _ItemUnpickler(pickle.Unpickler):
+    def __init__(self, data: bytes, shared_values: Sequence[Any]) -> None:
+        super().__init__(io.BytesIO(data))
+        self._shared_values = shared_values
+
+    def persistent_load(self, key: Any) -> Any:
+        """key is an index of shared_values, or a substitute."""
+        return self._shared_values[key] if type(key) is int else key
+
+
 def load_item(data: bytes, shared_values: Sequence[Any]) -> tuple[Any, list[Any], tuple[bytes, ...]]:
     """Return the item, its own generators, and its strings that could name a file."""
-    unpickler = ReferenceUnpickler(data, shared_values)
+    unpickler = _ItemUnpickler(data, shared_values)
     item, (states, named_paths) = unpickler.load(), unpickler.load()
     for generator, state in states:
         generator.__setstate__(state)
     return item, [generator for generator, _ in states], named_paths
+
+
+def copy_object_array(values: Any) -> Any:
+    """Return an array with copies of the elements, whose code keeps the globals of this process."""
+    element_types = set(map(type, values.flat)) - _IMMUTABLE_TYPES
+    if all(get_package_name(str(item.__module__)) == "cftime" for item in element_types):
+        return values.copy()
+    return load_item(pickle_item(values, shared := SharedObjects()).data, shared.values)[0]

@@ -10,7 +10,6 @@ from contextlib import contextmanager
 from contextvars import Context
 from enum import Enum
 from functools import reduce
-from importlib import import_module
 from typing import Any, NamedTuple
 
 from reorder.user_code.code_loading import load_separately
@@ -51,8 +50,6 @@ class Library(NamedTuple):
     """The options are context variables, which end with the task's context."""
     is_sent_if_named: bool = False
     """Only a function that names the module receives the options."""
-    read_initial_options: Callable[[Any], Options] | None = None
-    """Returns the options just after the import. None if those are the defaults."""
 
 
 def _read_xarray_defaults(module: Any) -> Options:
@@ -66,11 +63,6 @@ def _read_pandas_defaults(module: Any) -> Options:
     registered = module._registered_options
     _write_changes(defaults, {tuple(key.split(".")): item.defval for key, item in registered.items()})
     return defaults
-
-
-def _read_initial_dask_options(module: Any) -> Options:
-    module.refresh(options := Options())
-    return options
 
 
 def _read_decimal_options(context: Any) -> Options:
@@ -162,14 +154,12 @@ LIBRARIES = {
         lambda module: module.config,
         lambda module: module.merge(*module.defaults),
         is_sent="array".__eq__,
-        read_initial_options=_read_initial_dask_options,
     ),
     "matplotlib": Library(
         lambda module: dict(dict.items(module.rcParams)),
         lambda module: dict(dict.items(module.rcParamsDefault)),
         lambda module, options: dict.update(module.rcParams, options),
         lambda key: key not in ("backend", "backend_fallback", "interactive"),
-        read_initial_options=lambda module: dict(dict.items(module.rcParamsOrig)),
     ),
     "rasterio.env": Library(
         lambda module: module.getenv() if module.hasenv() else {},
@@ -233,24 +223,6 @@ def _apply_changes(name: str, changes: Changes) -> None:
     _write_changes(options := library.read_options(module), changes)
     if library.write_options is not None:
         library.write_options(module, options)
-
-
-@contextmanager
-def override_options(name: str, pickled_changes: bytes) -> Iterator[None]:
-    """Import the library, since the body may do so. One that this host lacks needs no options."""
-    try:
-        module = import_module(name)
-    except ImportError:
-        module = None
-    if module is None:
-        yield
-        return
-    original = copy_nested(LIBRARIES[name].read_options(module))
-    try:
-        _apply_changes(name, load_separately(pickled_changes))
-        yield
-    finally:
-        _apply_changes(name, find_changes(LIBRARIES[name].read_options(module), original))
 
 
 class LibrarySettings:

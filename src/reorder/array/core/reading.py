@@ -24,6 +24,7 @@ from reorder.primitives.expressions import (
 from reorder.primitives.stage import Operand, make_identity_axes
 from reorder.primitives.tiling import get_box_region, get_max_chunk, slice_grid, split_chunks
 from reorder.protocol.grid import Grid, get_region_slices, make_full_region
+from reorder.user_code.item_pickling import copy_object_array
 
 MIN_SPLIT_ELEMENTS = 1 << 12
 MAX_BATCH_BYTES = 256 << 20
@@ -45,7 +46,8 @@ def gather_expression(session: Session, expression: Expression, tiles: Grid) -> 
     check_gather_size(session, expression.shape, expression.dtype)
     if expression.dtype.hasobject:
         session.sync()
-        return np.array(evaluate_on_driver(expression))
+        values: NDArray[Any] = copy_object_array(np.asarray(evaluate_on_driver(expression)))
+        return values
     if 0 in expression.shape or not (
         has_source(expression) or any(is_formula(node) for node in iterate_nodes(expression))
     ):

@@ -1,0 +1,45 @@
+# Items, results and sets: a closed list
+
+**Problem.** Release 0.4 replayed in tasks what the iterator of `ro.map` had changed, guessed which globals a returned closure should have,
+and rebuilt the hash tables of sets. Each had limits with a silent fallback: 9 known issues, and 682 lines in four modules.
+
+## The iterator
+
+Every call gets the state after the last item, as with `list(items)`. `iterator_changes.py` only selects between that result and an error.
+
+| Option | Result |
+| --- | --- |
+| Compare the kernel's pickle before and after the iteration | Rejected unbuilt. A class travels whole, so `self.count += 1` in `__iter__` would raise. So would a generator that initializes a global before its first item. A `with` block around the `yield` would be missed |
+| Compare everything at each item | The old design: 16 MB take about 2 ms per item, hence its limits |
+| **Digest at the first item and after the last, only of attributes that reached code names. Check settings and rebinding at each item** | Chosen. Counters, logs, progress bars, `groupby` and captured generators pass |
+
+Items are still pickled when they are yielded, so an iterator may reuse a buffer. A change in place that is undone before the end, or one of an attribute that
+only a library reads, does not raise. The calls then have the documented value.
+
+## Results and object arrays
+
+Refusing every function of the user would reject `defaultdict(lambda: 0)` and a fitted model that holds its model function. Only a second copy of the user's
+globals is ambiguous. So a top-level function resolves to the client's, a function that uses only installed code is copied, and any other raises.
+
+Object arrays needed no refusal. The client's copy of the elements is made by the item pickler, which shares all code with the program, and each launch
+pickles that copy again. `compute()` makes another copy, except of strings, numbers and dates. A first version copied after `pack_object`, which had
+advanced the generators among the elements.
+
+## Sets
+
+Sets travel as plain sets. The pickle follows the client's order, so its key is as stable as before. Executors share a hash seed, so equal pickles give one
+order, unless an element hashes by address. Such a launch is irreproducible in the executor: it commits before it is observed and is not reused. Setting
+`is_irreproducible` in the manifest instead would refuse a result that does not fit, although digests verify each later run of it.
+
+Stored descriptions that name the old constructors load as plain sets. If their function depends on the order, recomputing it raises `RecomputationError`.
+
+## Changed tests
+
+| Test | Now requires |
+| --- | --- |
+| `test_each_call_has_the_package_state_of_its_item`, the two tests of a formatter | The refusal, naming the variable |
+| `test_a_late_change_of_a_large_array_that_is_undone_raises` | The value of `list(items)` if the change is undone, and the refusal if it stays |
+| `test_a_returned_lambda_has_the_globals_of_the_client`, `test_an_indirect_helper_keeps_the_globals_of_its_task`, `test_the_helper_of_a_returned_lambda_keeps_the_state_of_its_task` | The refusal |
+| The tests of a helper in a returned object array and DataFrame | The script's own function without the closure, and the refusal with it |
+| `test_map_iterators.py`, `test_item_settings.py`, the rest of `test_function_globals.py` | The refusal where they required a replay or a copy. Those of the deleted limits are deleted |
+| The tests of sets in `test_object_graph.py` | Equal elements and the exact type, without the client's order |
