@@ -1,13 +1,13 @@
-# A comparison counted masked elements as false
+# The mask of an operand was dropped
 
-- **Found by:** client test
-- **Symptom:** `mask_of_nan_operand_is_dropped`.
-- **Cause:** A mask over NaN is dropped, but a Boolean result cannot carry the NaN on.
-- **Fix:** Such a ufunc raises `TypeError`. A floating-point result still has NaN there.
-- **Failed attempts:** Raising for every ufunc with a masked operand removed the NaN mean, and was undone. The manual of release
-  0.3.0 accepts a mask over NaN, and a land mask gives right values in every reduction over time. The remainder has no fix short of masked `Array`s: `mean` cannot tell this NaN from one
-  that NumPy propagates. Raising would break programs that the manual allows and that are right today, such as
-  `np.nanmean(array - masked)`.
-- **Cost:** None measured.
-- **Test:** `tests/integration/test_value_conversions.py`: `test_comparison_cannot_drop_a_mask_over_nan`.
-  `test_mean_skips_the_masked_nan_of_an_operand` is an expected failure.
+- **Symptom:** `(array - masked).mean()` was NaN if the mask covered NaN, where NumPy skips the masked elements. A masked array
+  from netCDF4, whose mask covers the fill value, raised `TypeError`.
+- **Cause:** An `Array` has no mask.
+- **Fix:** Where NumPy carries a mask into the result, the `Array` operands are gathered and NumPy computes the result. Above
+  `max_gather_bytes` the line raises and names `.filled(np.nan)`. The functions are those whose result was masked in a trial of 22
+  NumPy functions. xarray turns masked results into NaN, so its operators stay on the cluster.
+- **Rejected:** Raising for every masked element refuses ordinary netCDF4 programs. A distributed masked array would need a second
+  form of every operation.
+- **Cost:** `array - masked` is no longer an `Array`, and needs the client's memory.
+- **Test:** `tests/integration/test_value_conversions.py`. `test_comparison_cannot_drop_a_mask_over_nan` now expects NumPy's masked
+  result instead of `TypeError`.

@@ -12,5 +12,9 @@
   `3 * 0.1 / 3 != 0.1`, and the division cannot know that its operand is a sum. NumPy gives 1 or -1 only because its
   `std` is wrong by the same residue. Reproducing that takes two passes over the data with the grouping of `sum`, and
   would turn the NaN of every constant series back into noise.
+- **An exact sum, measured:** For 2,000 random constants and lengths of 60, 365 and 600, `n * c / n != c` in 5% to 15% of the cases, so those
+  stay infinite. Tracking constants as the mean does takes 1.4 times the time of a sum along the first axis of 115 MB, 1.7 times from a file, and 2.4
+  times if a quarter of the series are 0. Dask gives no infinity, but values above 1.5 for up to 5% of `float32` constants. NumPy gives infinity
+  for up to 5% if the program multiplies by `1 / n`.
 - **Cost:** One more value per partial mean, and two more passes over a strip that may have a constant series.
 - **Test:** `tests/integration/test_constant_series.py`. `test_anomaly_from_a_sum_has_a_finite_ratio_to_std` is an expected failure.

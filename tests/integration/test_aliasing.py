@@ -117,8 +117,13 @@ def test_assignment_to_a_dataset_needs_room_for_one_variable(tmp_path):
         assert dataset["j"].count() == 250 * 999
         source.to_netcdf(tmp_path / "data.nc")
         dataset = xr.open_dataset(tmp_path / "data.nc", chunks={"time": 50})
-        for factor in (2, 3):
-            dataset[{"time": slice(240)}] = source.isel(time=slice(240)) * factor
+        key = {"time": slice(240)}
+        dataset[key] = source[key] * 2
+        with pytest.raises(ro.ClusterMemoryError, match="one variable at a time"):
+            dataset[key] = source[key] * 3
+        assert [item[0, 0].item() for item in dataset.values()] == [2] * 10
+        for name in dataset:
+            dataset[name][key] = source[name][key] * 3
         assert dataset["j"][0, 0] == 3
 
 
@@ -138,22 +143,41 @@ def test_failed_assignment_to_a_dataset_changes_no_variable(
     assert not target.to_dataarray().values.any()
 
 
-@pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old versions do not fit beside the new")
 def test_late_error_of_an_assignment_without_capacity_changes_no_variable(client, tmp_path, monkeypatch):
-    def check_and_damage_sources(*args):
-        check_sources(*args)
+    def assign_and_damage_source(variable, key, value):
+        assign_variable(variable, key, value)
         (tmp_path / "source/u/c/0").write_bytes(b"damaged")
 
-    check_sources = datasets._check_sources
-    monkeypatch.setattr(datasets, "_can_store_copies", lambda arrays: False)
-    monkeypatch.setattr(datasets, "_check_sources", check_and_damage_sources)
     source = xr.Dataset({name: ("x", np.ones(4)) for name in "tu"})
     source.to_zarr(tmp_path / "source", consolidated=False)
     target = xr.Dataset({name: ("x", ro.asarray(np.zeros(8), chunks=2)) for name in "tu"})
-    with pytest.raises(RuntimeError):
-        target[{"x": slice(4)}] = xr.open_zarr(tmp_path / "source", consolidated=False)
+    opened, assign_variable = xr.open_zarr(tmp_path / "source", consolidated=False), xr.Variable.__setitem__
+    monkeypatch.setattr(datasets, "_can_store_copies", lambda arrays: False)
+    monkeypatch.setattr(xr.Variable, "__setitem__", assign_and_damage_source)
+    with pytest.raises(ro.SourceChangedError):
+        target[{"x": slice(4)}] = opened
     assert not target.to_dataarray().values.any()
+
+
+@pytest.mark.parametrize(
+    "key",
+    [
+        {"x": 0},
+        {"x": slice(None)},
+        {"time": slice(5, 0, -2), "x": slice(1, 3)},
+        {"time": [4, 0, 3]},
+        {"time": np.arange(6) % 2 == 0, "x": [0, 3]},
+        {"time": xr.DataArray([1, 5], dims="point"), "x": xr.DataArray([3, 0], dims="point")},
+    ],
+)
+def test_assignment_to_a_dataset_by_patches_matches_xarray(client, monkeypatch, key):
+    monkeypatch.setattr(datasets, "_can_store_copies", lambda arrays: False)
+    expected = xr.Dataset({"t": (("time", "x"), VALUES.copy()), "u": (("x", "time"), VALUES.T + 100)})
+    actual = expected.chunk(2).persist()
+    for dataset in (actual, expected):
+        for _ in range(2):
+            dataset[key] = -2 * dataset[key]
+    xr.testing.assert_identical(actual.compute(), expected)
 
 
 def test_isel_of_two_distributed_scalars_gives_a_view(client):

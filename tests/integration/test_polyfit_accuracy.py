@@ -36,3 +36,27 @@ def test_only_infinite_and_empty_series_have_nan_coefficients(client, chunk_leng
     field[7, 0], field[:, 1] = np.inf, np.nan
     coefficients = field.chunk(time=chunk_length).polyfit("time", degree).polyfit_coefficients
     assert_array_equal(coefficients.isnull().values, [[True, True, False]] * (degree + 1))
+
+
+@pytest.mark.parametrize("chunk_length", [4, -1])
+@pytest.mark.parametrize("rcond", [-1, 0, 1, 2])
+def test_rcond_outside_the_unit_interval_means_the_epsilon(client, chunk_length, rcond):
+    series = xr.DataArray(np.arange(8.0) ** 2, {"time": np.arange(8)})
+    actual, expected = (data.polyfit("time", 2, rcond=rcond) for data in (series.chunk(chunk_length), series))
+    xr.testing.assert_allclose(actual.compute(), expected, atol=1e-10)
+
+
+@pytest.mark.parametrize("chunk_length", [4, -1])
+@pytest.mark.parametrize("skipna", [None, True, False])
+def test_complex_series_is_fitted_as_its_components(client, chunk_length, skipna):
+    generator = np.random.default_rng(0)
+    values = generator.normal(size=(12, 4)) + 1j * generator.normal(size=(12, 4))
+    values[2, 1], values[5, 2], values[:, 3] = np.nan, complex(1, np.nan), complex(1, np.nan)
+    series = xr.DataArray(values, {"time": np.arange(12)}, ("time", "x"))
+    actual = series.chunk(time=chunk_length).polyfit("time", 1, skipna=skipna).polyfit_coefficients.values
+    for column in range(3):
+        rows = ~np.isnan(values[:, column])
+        is_fitted = skipna is not False or rows.all()
+        expected = np.polyfit(np.arange(12)[rows], values[rows, column], 1) if is_fitted else np.nan
+        np.testing.assert_allclose(actual[:, column], expected)
+    assert np.isnan(actual[:, 3]).all()

@@ -190,8 +190,7 @@ def test_dates_equal_their_pandas_container(client, convert_dates):
 
 
 def test_comparison_cannot_drop_a_mask_over_nan(client):
-    with pytest.raises(TypeError, match="masked elements"):
-        np.greater(ro.ones(2), np.ma.masked_invalid([0, np.nan]))
+    assert np.greater(ro.ones(2), np.ma.masked_invalid([0, np.nan])).tolist() == [True, None]
 
 
 @pytest.mark.parametrize("function", [lambda values, items: np.polyval(items, values), np.add])
@@ -201,10 +200,52 @@ def test_apply_ufunc_does_not_split_a_tuple(client, function):
     assert_array_equal(actual.values, function(VALUES, (1.0, 2.0, 3.0)))
 
 
-@pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an Array has no mask, so the NaN takes part")
 def test_mean_skips_the_masked_nan_of_an_operand(client):
     assert np.subtract(ro.ones(2), np.ma.masked_invalid([0, np.nan])).mean() == 1
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        operator.sub,
+        operator.lt,
+        lambda values, masked: masked / values,
+        lambda values, masked: values.clip(masked, 281),
+        lambda values, masked: np.average(values, axis=0, weights=masked),
+        np.add.outer,
+        np.isclose,
+    ],
+)
+def test_masked_netcdf_operand_gives_the_result_of_numpy(client, tmp_path, function):
+    with netCDF4.Dataset(tmp_path / "data.nc", "w") as file:
+        file.createDimension("y", 2)
+        file.createDimension("x", 3)
+        file.createVariable("t", "f8", ("y", "x"), fill_value=-999.0)[:] = VALUES
+        masked = file["t"][:]
+    actual, expected = function(ro.asarray(VALUES + 1, chunks=2), masked), function(VALUES + 1, masked)
+    assert type(actual) is type(expected)
+    assert actual.tolist() == expected.tolist()
+
+
+def test_masked_operand_of_a_large_array_is_refused(client, monkeypatch):
+    monkeypatch.setattr(client, "max_gather_bytes", 100)
+    array = ro.ones((100, 2, 3))
+    with pytest.raises(MemoryError, match=r"masked elements.*filled\(np.nan\)"):
+        array - mask_values(VALUES)
+    assert type(array - mask_values(abs(VALUES))) is ro.Array
+
+
+@pytest.mark.parametrize("function", [operator.sub, operator.lt, operator.truediv])
+@pytest.mark.parametrize("dtype", ["f4", "i2"])
+def test_xarray_with_a_masked_operand_stays_distributed(client, function, dtype):
+    data, masked = (
+        xr.DataArray(np.arange(1, 13, dtype=dtype).reshape(2, 2, 3)),
+        mask_values(VALUES.astype(dtype)),
+    )
+    actual, expected = function(data.chunk(1), masked), function(data, masked)
+    assert type(actual.data) is ro.Array
+    assert actual.dtype == expected.dtype
+    assert actual.to_series().equals(expected.to_series())
 
 
 @pytest.mark.parametrize("dtype", ["f4", "f8", "i2", "i8", "M8[s]", "m8[ns]", "U1"])

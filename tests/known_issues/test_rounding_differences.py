@@ -5,8 +5,6 @@ import pytest
 import xarray as xr
 
 
-@pytest.mark.filterwarnings("ignore:Polyfit may be poorly conditioned")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LAPACK replaces such an rcond by the epsilon")
 def test_polyfit_ignores_an_rcond_above_one(client):
     series = xr.DataArray(np.arange(8.0), {"time": np.arange(8)})
     actual, expected = (data.polyfit("time", 1, rcond=2) for data in (series.chunk(4), series))

@@ -92,6 +92,12 @@ def fit_polynomials(draw):
     return draw.distribute(data).polyfit("time", draw.draw_integer(0, 2), **options)
 
 
+@register_property("Variable._binary_op", seed_count=6)
+def subtract_masked_array(draw):
+    data = draw.draw_array(["f8", "f4", "i2"])
+    return draw.distribute(data) - np.ma.masked_equal(np.arange(data.shape[-1], dtype="i2") % 2, 0)
+
+
 @register_property("variable.module_available")
 def estimate_quantiles(draw):
     options = draw.draw_options(skipna=[True, False], keep_attrs=[True, False], method=["lower", "nearest"])

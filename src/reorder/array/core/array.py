@@ -13,6 +13,12 @@ from numpy.typing import DTypeLike, NDArray
 
 import reorder
 from reorder.array.core.dispatch import IMPLEMENTATIONS, compute_dask_operands
+from reorder.array.core.masked_operands import (
+    MASK_PRESERVING_FUNCTIONS,
+    call_with_gathered_operands,
+    has_masked_elements,
+    needs_masked_result,
+)
 from reorder.array.core.reading import gather_expression
 from reorder.array.core.row_swaps import row_reads
 from reorder.array.core.views import (
@@ -50,15 +56,22 @@ class Flags:
         return bool(vars(self)[name.lower()])
 
 
+def _call_function(session: Session, function: Callable[..., Any], args: Any, kwargs: Any) -> Any:
+    """Call the implementation of a NumPy function."""
+    args, kwargs = map(compute_dask_operands, (args, kwargs))
+    with session.get_lock():
+        if function in MASK_PRESERVING_FUNCTIONS and needs_masked_result(args, kwargs):
+            return call_with_gathered_operands(function, Array, args, kwargs)
+        return IMPLEMENTATIONS[function](*args, **kwargs)
+
+
 def _forward(key: Any) -> Callable[..., Any]:
     """Return a method that calls the implementation registered under key."""
 
     def method(self: "Array", /, *args: Any, **kwargs: Any) -> Any:
         if not callable(key):
             return IMPLEMENTATIONS[key](self, *args, **kwargs)
-        args, kwargs = map(compute_dask_operands, (args, kwargs))
-        with self.session.get_lock():
-            return IMPLEMENTATIONS[key](self, *args, **kwargs)
+        return _call_function(self.session, key, (self, *args), kwargs)
 
     method.__doc__ = f"See numpy.{key.__name__}." if callable(key) else None
     return method
@@ -376,6 +389,7 @@ class Array(NDArrayOperatorsMixin):
         return 5000 if self.dtype.kind in "mM" else 0
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **kwargs: Any) -> Any:
+        has_mask = False
         for value in (*inputs, *kwargs["out"]) if "out" in kwargs else inputs:
             override = getattr(type(value), "__array_ufunc__", _NUMPY_UFUNC_OVERRIDE)
             if override is not Array.__array_ufunc__ and override is not _NUMPY_UFUNC_OVERRIDE:
@@ -383,8 +397,11 @@ class Array(NDArrayOperatorsMixin):
                     values = [item.compute() if isinstance(item, Array) else item for item in inputs]
                     return getattr(ufunc, method)(*values, **kwargs)
                 return NotImplemented
+            has_mask = has_mask or (override is _NUMPY_UFUNC_OVERRIDE and has_masked_elements(value))
         kwargs = kwargs and compute_dask_operands(kwargs)
         with self.session.get_lock():
+            if has_mask and method in ("__call__", "outer") and "out" not in kwargs:
+                return call_with_gathered_operands(getattr(ufunc, method), Array, inputs, kwargs)
             if method != "__call__":
                 return IMPLEMENTATIONS[f"ufunc.{method}"](ufunc, *inputs, **kwargs)
             if ufunc in IMPLEMENTATIONS:
@@ -399,9 +416,7 @@ class Array(NDArrayOperatorsMixin):
         for argument_type in types:
             if not issubclass(argument_type, (Array, np.ndarray)):
                 return NotImplemented
-        args, kwargs = map(compute_dask_operands, (args, kwargs))
-        with self.session.get_lock():
-            return IMPLEMENTATIONS[function](*args, **kwargs)
+        return _call_function(self.session, function, args, kwargs)
 
     def _needs_values_for(self, other: Any) -> bool:
         return (

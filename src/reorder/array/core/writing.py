@@ -1,6 +1,8 @@
 """Replaces the value of an array, and thereby part of the register that it is a view of."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
 from itertools import chain
 from math import prod
 from typing import Any, NamedTuple
@@ -20,6 +22,7 @@ from reorder.array.core.lowering import (
     pack_cached,
     store_expression,
 )
+from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.redistribution import get_policy
 from reorder.array.core.safety import is_safe_cast
 from reorder.array.core.views import (
@@ -36,11 +39,14 @@ from reorder.primitives.expressions import (
     Expression,
     Overlay,
     Stored,
+    get_nbytes,
     has_source,
     make_map,
 )
-from reorder.protocol.grid import Grid, Region
+from reorder.protocol.grid import Grid, Region, decode_chunks
 from reorder.protocol.version import encode_dtype
+
+_prefers_patches = ContextVar("prefers_patches", default=False)
 
 
 class Patch(NamedTuple):
@@ -49,6 +55,51 @@ class Patch(NamedTuple):
     value: Expression
     starts: tuple[int, ...]
     steps: tuple[int, ...]
+
+
+@contextmanager
+def prefer_patches() -> Iterator[None]:
+    """Make a partial write to a stored array store only the assigned elements, as for a file-backed one."""
+    token = _prefers_patches.set(True)
+    try:
+        yield
+    finally:
+        _prefers_patches.reset(token)
+
+
+def should_keep_patches(base: Expression) -> bool:
+    """Return whether a partial write leaves base unchanged, and overlays it with a patch."""
+    return _prefers_patches.get() or has_source(base)
+
+
+def merge_patches(array: Array) -> None:
+    """Store the result of writes under prefer_patches, if its changed blocks fit. No value changes."""
+    value = array.register.get_value()
+    if type(expression := value.expression) is Stored or has_source(expression):
+        return
+    nbytes, partial_write = get_nbytes(expression), {}
+    if type(expression) is Overlay and type(base := expression.operands[0]) is Stored:
+        shapes = np.array([patch.shape for patch in expression.operands[1:]])
+        starts, steps = (
+            np.reshape(expression.starts, shapes.shape),
+            np.reshape(expression.steps, shapes.shape),
+        )
+        stops = starts + steps * (shapes - 1) + 1
+        region = tuple(zip(starts.min(0).tolist(), stops.max(0).tolist(), strict=True))
+        nbytes, partial_write = _count_block_bytes(base, region), {"written_region": region, "base": base}
+    if MaterializationPolicy(array.session).can_store(nbytes):
+        with array.session.begin_launch("setitem") as launch:
+            merged = store_expression(launch, expression, value.tiles, **partial_write)
+            launch.assign(array.register, merged, is_write=True)
+
+
+def _count_block_bytes(stored: Stored, region: Region) -> int:
+    """Return the size of the blocks of stored that intersect region."""
+    element_count = 1
+    for runs, (start, stop) in zip(stored.version.blocks, region, strict=True):
+        edges = np.cumsum([0, *decode_chunks(runs)])
+        element_count *= int(edges[edges >= stop].min() - edges[edges <= start].max())
+    return element_count * stored.dtype.itemsize
 
 
 def check_writeable(target: Any) -> None:
@@ -102,7 +153,7 @@ def write_expression(launch: Launch, target: Array, value: Expression, region: R
         return
     current, policy = target.register.get_value().expression, get_policy(launch)
     is_partial = target.size < prod(target.register_shape)
-    if is_partial and has_source(current):
+    if is_partial and should_keep_patches(current):
         write_deferred(launch, target, prepare_patch(launch, value, target.tiles))
     elif (
         not is_partial
@@ -142,7 +193,8 @@ def _store_assignment(launch: Launch, target: Array, result: Expression, region:
 
 def prepare_patch(launch: Launch, patch: Expression, tiles: Grid) -> Expression:
     """Return the form in which a file-backed array keeps patch. Whatever can fail in it runs in launch."""
-    deferred = defer_expression(launch, patch)
+    # A write to a stored array raises the read errors of its value.
+    deferred = None if _prefers_patches.get() and has_source(patch) else defer_expression(launch, patch)
     if deferred is not None and not get_policy(launch).should_store_patch(deferred):
         return deferred
     return patch if type(patch) is Stored else store_expression(launch, patch, tiles)

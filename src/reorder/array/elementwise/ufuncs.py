@@ -157,10 +157,6 @@ def apply_ufunc(
         tuple(options.items()),
         _capture_special_errors(ufunc),
     )
-    if any(isinstance(value, np.ma.MaskedArray) and np.ma.is_masked(value) for value in inputs) and any(
-        dtype.kind in "biu" for dtype in plan.dtypes
-    ):
-        raise TypeError(f"the result of {ufunc.__name__} cannot hold NaN for masked elements; use .filled()")
     is_safe = plan.is_safe
     if plan.checks_scalars and any(type(value) is int and not 0 <= value < 128 for value in values):
         # NumPy raises OverflowError for a Python integer that the loop's dtype cannot represent.

@@ -24,6 +24,7 @@ from reorder.array.core.writing import (
     begin_write,
     load_value,
     prepare_patch,
+    should_keep_patches,
     write_deferred,
     write_expression,
     write_patches,
@@ -80,7 +81,7 @@ def scatter_points(
         if not target.size:
             return
         base = target.get_expression()
-        if has_source(base) and not distributed:
+        if should_keep_patches(base) and not distributed:
             host_indices = {axis: np.asarray(index) for axis, index in checked.items()}
             spans = find_spans(tuple(index.shape for index in host_indices.values()))
             if prod(point_shape) <= (MAX_POINT_PATCHES if spans is None else MAX_OUTER_PATCHES):

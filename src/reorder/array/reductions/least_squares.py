@@ -99,7 +99,7 @@ def _fit_block(
         series = values[key].astype(coefficients.dtype, order="C").reshape(len(values), -1)
         solution, residual = _solve_series(design, inverse, has_residual, series)
         if skip_nan and (is_nan := np.isnan(solution[0])).any():
-            (columns,) = np.nonzero(is_nan & ~np.isnan(np.fmax.reduce(series.real, axis=0)))
+            (columns,) = np.nonzero(is_nan & ~np.isnan(np.fmax.reduce(series, axis=0)))
             for column in columns:
                 rows = ~np.isnan(series[:, column])
                 solution[:, [column]], residual[[column]] = _solve_series(
@@ -113,8 +113,12 @@ def _fit_block(
 def _invert_design(design: NDArray[Any], rcond: float | None) -> tuple[_FactoredInverse, bool]:
     """Return the factors of the pseudoinverse, and whether a fit has a residual."""
     left, singular_values, right = np.linalg.svd(design, full_matrices=False)
-    cutoff = singular_values[0] * (np.finfo(design.dtype).eps * max(design.shape) if rcond is None else rcond)
-    rank = np.count_nonzero(singular_values > cutoff)
+    epsilon = np.finfo(design.dtype).eps
+    if rcond is None:
+        rcond = epsilon * max(design.shape)
+    elif not 0 < rcond < 1:
+        rcond = epsilon / 2  # As in LAPACK's gelsd, which NumPy calls.
+    rank = np.count_nonzero(singular_values > rcond * singular_values[0])
     if rank < design.shape[1]:
         warnings.warn("Polyfit may be poorly conditioned", RankWarning, stacklevel=1)
     singular_values[rank:] = np.inf

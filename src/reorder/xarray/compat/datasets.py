@@ -1,6 +1,7 @@
 """Runs the reductions of a dataset's variables concurrently. Each would wait for its read."""
 
 from collections.abc import Callable, Mapping
+from contextlib import nullcontext
 from functools import reduce
 from typing import Any
 
@@ -12,8 +13,10 @@ from reorder.array.core.array import Array
 from reorder.array.core.dispatch import compute_dask_operands
 from reorder.array.core.lowering import create_snapshot
 from reorder.array.core.materialization import MaterializationPolicy
-from reorder.array.core.writing import check_writeable
+from reorder.array.core.writing import check_writeable, merge_patches, prefer_patches
 from reorder.driver.frontend.deferred import DeferredBlock
+from reorder.driver.launch import Register
+from reorder.errors import ClusterMemoryError
 from reorder.primitives.expressions import get_nbytes, has_source
 from reorder.xarray.compat.patching import Original, Patch
 from reorder.xarray.foreign_operands import is_foreign_array
@@ -51,7 +54,11 @@ def reduce_dataset(
 
 
 def assign_selection(original: Original, dataset: Any, key: Any, value: Any) -> None:
-    """Assign to copies of the Arrays, and write all of them in one launch, so an error changes none."""
+    """Assign to copies of the Arrays, and write all of them in one launch, so an error changes none.
+
+    If a second version of the stored variables does not fit, the copies get patches. Those are merged into
+    the blocks after the assignment, one variable at a time.
+    """
     arrays = (
         {name: item.variable._data for name, item in dataset.items() if type(item.variable._data) is Array}
         if isinstance(key, Mapping)
@@ -62,10 +69,6 @@ def assign_selection(original: Original, dataset: Any, key: Any, value: Any) -> 
         original(dataset, key, value)
         return
     key = compute_dask_operands(dict(key))
-    if not _can_store_copies(list(arrays.values())):
-        _check_sources(arrays, dataset._setitem_check(key, value))
-        original(dataset, key, value)
-        return
     values = dataset._setitem_check(key, value)
     for name, array in arrays.items():
         check_writeable(array)
@@ -74,33 +77,35 @@ def assign_selection(original: Original, dataset: Any, key: Any, value: Any) -> 
     with (session := sessions.pop()).get_lock():
         bases = {array.register: Array.from_register(array.register) for array in arrays.values()}
         copies = {register: create_snapshot(base) for register, base in bases.items()}
-        for name, array in arrays.items():
-            view = reduce(Array.make_view, array.views, copies[array.register])
-            dataset[name].copy(deep=False, data=view)[key] = values[name]
+        patched = set() if _can_store_copies(list(arrays.values())) else set(filter(_is_stored, bases))
+        try:
+            for name, array in arrays.items():
+                view = reduce(Array.make_view, array.views, copies[array.register])
+                with prefer_patches() if array.register in patched else nullcontext():
+                    dataset[name].copy(deep=False, data=view)[key] = values[name]
+        except ClusterMemoryError as error:
+            error.add_note(
+                "No variable was changed. ds[indexer] = value needs capacity for the assigned values of all "
+                "variables at once; ds[name][indexer] = value[name] assigns one variable at a time."
+            )
+            raise
         for name in dataset.keys() - arrays.keys():
             dataset[name][key] = values[name]
         with session.begin_launch("setitem") as launch:
-            for register, copy in copies.items():
-                launch.assign(register, copy.get_expression(), is_write=True)
+            for register in copies:
+                launch.assign(register, copies[register].get_expression(), is_write=True)
+        del copies, view  # They would keep the replaced blocks alive.
+        for register in filter(patched.__contains__, bases):
+            merge_patches(bases[register])
 
 
-def _check_sources(targets: Mapping[Any, Array], values: Mapping[Any, Any]) -> None:
-    """Evaluate the lazy values that the assignments will store, so that an error precedes the first write."""
-    for name, target in targets.items():
-        value = values[name].variable._data
-        if (
-            type(value) is Array
-            and has_source(value.get_expression())
-            and not has_source(target.get_expression())
-        ):
-            int(np.count_nonzero(value == value))
+def _is_stored(register: Register) -> bool:
+    return not has_source(register.get_value().expression)
 
 
 def _can_store_copies(arrays: list[Array]) -> bool:
-    nbytes = 0
-    for value in {array.register.get_value() for array in arrays}:
-        patch_bytes = sum(version.nbytes for version in set(value.versions))
-        nbytes += patch_bytes if has_source(value.expression) else get_nbytes(value.expression)
+    expressions = [register.get_value().expression for register in {array.register for array in arrays}]
+    nbytes = sum(get_nbytes(expression) for expression in expressions if not has_source(expression))
     with (session := arrays[0].session).get_lock():
         return MaterializationPolicy(session).can_store(nbytes)
 

@@ -20,6 +20,7 @@ FEATURES = (
     Feature(f"{_PACKAGE}.apply_ufunc", "apply_ufunc with split core dimensions"),
     Feature(f"{_PACKAGE}.arguments", "fault.indexers of groupby, rolling, coarsen and weighted"),
     Feature(f"{_PACKAGE}.comparisons", "errors of tasks in equals, identical and merge"),
+    Feature(f"{_PACKAGE}.masked_operands", "arithmetic with masked arrays"),
     Feature(f"{_PACKAGE}.coordinates", "reading coordinates"),
     Feature(f"{_PACKAGE}.datasets", "reductions of datasets"),
     Feature(f"{_PACKAGE}.datetimes", "dates and the dt accessor"),
