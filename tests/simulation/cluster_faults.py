@@ -182,6 +182,15 @@ class FaultInjector:
             node = self._random.choice(busy_nodes)
             node.kill_task(self._random.choice(list(node.executions)))
 
+    def _kill_executors_of_host(self):
+        """As the kernel of a host does that is short of memory. Another host must exist."""
+        host, nodes = self._choose_node().member.host, list(self._cluster.nodes.values())
+        victims = [node for node in nodes if node.member.host == host]
+        duration = self._random.uniform(0.5, 20)
+        for node in victims if len(victims) < len(nodes) else ():
+            node.kill_probability = self._random.choice([0.5, 1])
+            self._call_later(duration, setattr, node, "kill_probability", 0)
+
     def _kill_driver(self):
         self._cluster.backend.process.kill(is_silent=self._random.random() < 0.3)
 

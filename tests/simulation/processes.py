@@ -123,6 +123,7 @@ class SimulatedNode(_Shell):
             member, cluster.coordinators.addresses, self.process, self.bulk, self.store, self
         )
         self.executions = {}
+        self.kill_probability = 0
         self._progress = StoppableProgress([0] * 4)
         mapper = SimulatedMapper(cluster.storage, self.store)
         self._runner = _RecordingRunner(mapper, TaskCapture(), self._progress)
@@ -191,6 +192,9 @@ class SimulatedNode(_Shell):
 
     def _run_task(self, slot, execution):
         if execution.is_killed or not self.process.is_alive:
+            return
+        if self.kill_probability and self._random.random() < self.kill_probability:
+            self.kill_task(slot)
             return
         request = execution.request
         nonce = self._random.getrandbits(56)

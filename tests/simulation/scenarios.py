@@ -147,6 +147,15 @@ SCENARIOS = {
         ),
         mean_task_time=0.05,
     ),
+    "killed_executors": Scenario(
+        Profile.SINGLE,
+        (
+            *["map", "small_tiles", "chain", "stencil", "rechunk", "reduction", "assignment", "source"],
+            *["loop", "noise", "retry", "failure", "find_failures", "cancel", "crash", "effect", "read"],
+        ),
+        ("kill_executors_of_host",),
+        mean_task_time=0.01,
+    ),
     "returning_nodes": Scenario(
         Profile.CRASHES, ("retry", "retry", "map", "save"), ("restart_node",), mean_task_time=0.05
     ),

@@ -10,11 +10,12 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from reorder.node.scheduling.actions import ExecutorExited, PeerMessage
+from reorder.node.scheduling.outcomes import MAX_ATTEMPTS_ON_ONE_HOST
 from reorder.node.scheduling.subtasks import find_subtask_ranges
 from reorder.primitives.digests import compute_digest
 from reorder.protocol.grid import get_region_slices
 from reorder.protocol.messages import DefinePayloads, FaultKind, Free, Squash
-from reorder.protocol.stealing import WorkOffer, WorkResult
+from reorder.protocol.stealing import ExecutorCrash, WorkGrant, WorkOffer, WorkResult
 from reorder.storage.interface import CACHE_VERSION_ID, StorageFullError
 from tests.unit.scripted_node import ScriptedNode, calls, make_dispatch, make_version
 from tests.unit.storage_harness import MIB, StoreHarness
@@ -50,6 +51,12 @@ def start_launch(node, sequence, source, output_id, **options):
 
 def squash_after(node, key):
     node.handle_event(Squash(1, None, 2, key))
+
+
+def answer_grant(node, crash):
+    peer, grant = node.sent.pop()
+    assert (peer, type(grant)) == ("b", WorkGrant)
+    node.handle_event(PeerMessage(peer, WorkResult(grant.epoch, grant.request_id, crash=crash)))
 
 
 def exit_executor(node, signal_number, tile):
@@ -121,11 +128,25 @@ def test_payloads_are_dropped_with_their_epoch(node):
 
 def test_third_crash_is_a_fault(node):
     start_launch(node, 1, node.add_version(1, VALUES, (8,)), 2)
-    for _ in range(3):
-        assert node.tree.launches.fault is None
+    exit_executor(node, signal.SIGSEGV, 3)
+    answer_grant(node, ExecutorCrash(-signal.SIGSEGV, 3, ""))
+    assert node.tree.launches.fault is None
+    if node.requests:
         exit_executor(node, signal.SIGSEGV, 3)
+    else:
+        answer_grant(node, ExecutorCrash(-signal.SIGSEGV, 3, ""))
     fault = node.tree.launches.fault
     assert (fault.key, fault.kind) == ((1, 0, 3), FaultKind.EXECUTOR_CRASH)
+
+
+def test_task_that_no_other_host_accepts_fails_after_more_attempts(node):
+    start_launch(node, 1, node.add_version(1, VALUES, (8,)), 2)
+    for _ in range(MAX_ATTEMPTS_ON_ONE_HOST - 1):
+        exit_executor(node, signal.SIGKILL, 3)
+        answer_grant(node, None)
+        assert node.tree.launches.fault is None
+    exit_executor(node, signal.SIGKILL, 3)
+    assert node.tree.launches.fault.kind == FaultKind.EXECUTOR_CRASH
 
 
 @pytest.mark.parametrize("max_admitted", [1, 64])

@@ -10,6 +10,7 @@ import sys
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 from typing import NamedTuple
 
 from msgspec import json, msgpack
@@ -42,6 +43,8 @@ from reorder.primitives.execution import (
 )
 from reorder.protocol.dispatch_level import DispatchLevel
 
+EXECUTOR_OOM_SCORE = 1000
+"""The maximum, because a process without privileges may only raise its score."""
 MIN_DESCRIBED_TILE_SECONDS = 0.25
 STACK_POLL_SECONDS = 0.001
 MAX_STACK_POLLS = 50
@@ -141,6 +144,8 @@ class ExecutorPool:
     def _enter_executor(self, config: ExecutorConfig) -> None:
         if not config.is_confined:
             os.setpgid(0, 0)
+        # If the host runs out of memory, the kernel must kill an executor, and not the node with its blocks.
+        Path("/proc/self/oom_score_adj").write_text(str(EXECUTOR_OOM_SCORE))
         if self._environment is None:
             run_executor(config)
             return

@@ -1,4 +1,6 @@
-"""Messages by which an idle node, the thief, runs a subtask of a slow block for the block's primary."""
+"""Messages by which a node, the thief, runs a subtask of a slow block or a crashed task for its primary."""
+
+from msgspec import Struct
 
 from reorder.protocol.bulk import BufferLease
 from reorder.protocol.grid import Region
@@ -24,9 +26,23 @@ class WorkGrant(Message):
     request_id: RequestId
     launch: Dispatch
     stage_index: int
-    tile_ranges: Region
+    tiles: Region | int
+    """The tile ranges of a subtask, or the index of a whole block."""
     squash_count: int
     """The Squash commands that the primary has received. A thief with another count returns the subtask."""
+    is_requested: bool = True
+    """False if the task has crashed, and the primary has chosen the receiver."""
+    payloads: dict[bytes, bytes] | None = None
+    """Those of launch, after a second crash. The receiver's own may have been replaced since the dispatch."""
+
+
+class ExecutorCrash(Struct, frozen=True, array_like=True):
+    """The executor of a running task has ended. A negative exit_code is a signal number."""
+
+    exit_code: int
+    tile: int
+    output: str
+    """What the tile printed, and its Python stack."""
 
 
 class WorkResult(Message):
@@ -35,6 +51,7 @@ class WorkResult(Message):
     """An encoded executor.messages.TaskResult, or None if the primary has to run the subtask itself."""
     seconds: float = 0.0
     outputs: BufferLease | None = None
+    crash: ExecutorCrash | None = None
 
 
 NegotiationMessage = WorkOffer | WorkRequest | WorkRefusal

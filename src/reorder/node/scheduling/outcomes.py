@@ -1,15 +1,17 @@
 """Interprets the ways in which an attempt of a task can end."""
 
 import signal
+from collections.abc import Iterable
 
 from reorder.executor.messages import TaskResult, TaskStatus
-from reorder.node.scheduling.actions import ExecutorExited
-from reorder.node.scheduling.task import (
-    Task,
-)
+from reorder.node.scheduling.task import Task
+from reorder.protocol.cluster import Member
 from reorder.protocol.messages import FaultKind, Location, TaskFault
+from reorder.protocol.stealing import ExecutorCrash
 
 MAX_ATTEMPTS = 3
+MAX_ATTEMPTS_ON_ONE_HOST = 12
+"""For a task that the other hosts return without running it, as they do if its inputs do not fit there."""
 
 
 def has_finished_tiles(result: TaskResult) -> bool:
@@ -25,21 +27,39 @@ def find_result_fault(task: Task, result: TaskResult) -> TaskFault | None:
     return None
 
 
-def record_exit(task: Task, event: ExecutorExited) -> TaskFault | None:
-    """Return the fault of a task whose executor has ended, or None if the task should run again."""
-    key, exit_code = (*task.key[:2], max(event.tile, task.key[2])), event.exit_code
+def record_crash(task: Task, member: Member, crash: ExecutorCrash) -> TaskFault | None:
+    """Return the fault of a task whose executor on member has ended, or None if the task should run again."""
+    if task.crash is not None and crash.exit_code == -signal.SIGKILL != task.crash.exit_code:
+        crash = task.crash
+    task.crash = crash
+    key, exit_code = (*task.key[:2], max(crash.tile, task.key[2])), crash.exit_code
     if exit_code == -signal.SIGSYS and not task.launch.command.side_effects:
         return TaskFault(key, FaultKind.EXTERNAL_EFFECT, b"")
-    if task.attempt.is_killed:
+    members = task.crashed_members = (*task.crashed_members, member)
+    lacks_second_host = _count_hosts(members) == 1 < _count_hosts(task.launch.context.view.members)
+    if len(members) < (MAX_ATTEMPTS_ON_ONE_HOST if lacks_second_host else MAX_ATTEMPTS):
         return None
-    task.crash_count += 1
     cause = signal.strsignal(-exit_code) if exit_code < 0 else f"exit code {exit_code}"
-    if task.crash_count < MAX_ATTEMPTS:
-        return None
-    detail = (
-        f"{cause}, {task.crash_count} attempts, node {task.launch.context.member.node_id}\0{event.output}"
-    )
+    node_ids = ", ".join(dict.fromkeys(item.node_id for item in members))
+    detail = f"{cause}, {len(members)} attempts, on {node_ids}\0{crash.output}"
     return TaskFault(key, FaultKind.EXECUTOR_CRASH, detail.encode(errors="replace"))
+
+
+def choose_retry_member(task: Task) -> Member:
+    """Return where a crashed task runs next: on the host, and then the node, where it has crashed least."""
+    context, crashed_members = task.launch.context, task.crashed_members
+    # The rotation spreads the tasks of one node over the others, and avoids a node that has returned task.
+    members = context.view.members
+    start = (context.index + task.key[2] + len(crashed_members)) % len(members)
+    hosts = [member.host for member in crashed_members]
+    return min(
+        (*members[start:], *members[:start]),
+        key=lambda member: (hosts.count(member.host), crashed_members.count(member)),
+    )
+
+
+def _count_hosts(members: Iterable[Member]) -> int:
+    return len({member.host for member in members})
 
 
 def report_unusable_input(task: Task, result: TaskResult) -> None:

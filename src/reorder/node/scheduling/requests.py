@@ -5,6 +5,7 @@ from reorder.node.scheduling.subtasks import can_split_block
 from reorder.node.scheduling.task import (
     BlockTask,
     ProbeTask,
+    StolenTask,
     Task,
 )
 from reorder.primitives.stage import encode_inline
@@ -36,6 +37,7 @@ def pin_inputs(task: Task) -> list[InputPart] | None:
 def build_request(task: Task, inputs: list[InputPart]) -> TaskRequest:
     launch, stage_index = task.launch, task.key[1]
     is_derived = task.stage is not launch.descriptor.stages[stage_index]
+    is_block = type(task) is BlockTask or (type(task) is StolenTask and task.is_whole_block)
     return TaskRequest(
         launch.context.epoch,
         encode_inline(task.stage) if is_derived else launch.get_stage_bytes(stage_index),
@@ -51,5 +53,5 @@ def build_request(task: Task, inputs: list[InputPart]) -> TaskRequest:
         is_probe=type(task) is ProbeTask,
         collects_faults=launch.command.runs_to_end,
         sequence=launch.sequence,
-        is_splittable=type(task) is BlockTask and can_split_block(task.stage, task.tile_count),
+        is_splittable=is_block and can_split_block(task.stage, task.tile_count),
     )

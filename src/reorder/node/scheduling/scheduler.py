@@ -5,6 +5,7 @@ cancellation. Admission is first in, first out, so whatever holds a transfer buf
 waits for one, and the oldest task in the cluster can always proceed.
 """
 
+import signal
 from typing import assert_never, cast
 
 from reorder.executor.messages import TaskResult, TaskStatus
@@ -29,9 +30,10 @@ from reorder.node.scheduling.issue import IssueQueue
 from reorder.node.scheduling.launch import NodeLaunch, StageCost
 from reorder.node.scheduling.migration import ResultReceiver, ResultSender
 from reorder.node.scheduling.outcomes import (
+    choose_retry_member,
     find_result_fault,
     has_finished_tiles,
-    record_exit,
+    record_crash,
     report_unusable_input,
 )
 from reorder.node.scheduling.requests import build_request, pin_inputs
@@ -42,7 +44,7 @@ from reorder.node.scheduling.states import (
     RUNNING,
     STOPPING,
 )
-from reorder.node.scheduling.stealing import WorkOwner, WorkThief
+from reorder.node.scheduling.stealing import GrantedTask, WorkOwner, WorkThief
 from reorder.node.scheduling.subtasks import can_split_block
 from reorder.node.scheduling.table import TaskTable
 from reorder.node.scheduling.task import (
@@ -76,6 +78,7 @@ from reorder.protocol.messages import (
 )
 from reorder.protocol.result_transfer import ResultHeader, ResultRequest, ResultsExhausted
 from reorder.protocol.stealing import (
+    ExecutorCrash,
     WorkGrant,
     WorkOffer,
     WorkRefusal,
@@ -131,7 +134,15 @@ class Scheduler:
         self._barrier_sequences.clear()
         exchange = self._exchange = BufferExchange(context)
         self._table.begin_epoch(context, exchange)
-        self._owner = WorkOwner(context, exchange, self.issue, self._table, self._handle_result)
+        self._owner = WorkOwner(
+            context,
+            exchange,
+            self.issue,
+            self._table,
+            self._handle_result,
+            self._repeat_task,
+            self._handle_crash,
+        )
         self._thief = WorkThief(context, exchange, resolver, self.issue, self._table)
         self._result_sender = ResultSender(context, exchange, self.issue, self._cache)
         if self._view is not None and self.result_receiver.shards_by_peer:
@@ -433,17 +444,36 @@ class Scheduler:
             table.complete_run(task, result)
 
     def _handle_exit(self, task: Task, event: ExecutorExited) -> None:
+        is_preempted = task.attempt.is_killed and event.exit_code != -signal.SIGSYS
+        crash = None if is_preempted else ExecutorCrash(event.exit_code, event.tile, event.output)
         if task.is_cancelled:
             self._table.release_cancelled_task(task, None)
         elif isinstance(task, StolenTask):
+            task.crash = crash
             self._table.cancel_task(task)
-        elif (fault := record_exit(task, event)) is not None:
+        elif crash is None:
+            self._repeat_task(task)
+        elif isinstance(task, ProbeTask):
+            self._table.end_task(task)
+            self.issue.add_task(task.parent)  # It adopts nothing, and can move to another host.
+        elif isinstance(task, GrantedTask):
+            self._handle_crash(task, self._context.member, crash)
+
+    def _handle_crash(self, task: GrantedTask, member: Member, crash: ExecutorCrash) -> None:
+        """The cause may be the host, for example one that is short of memory, so try another."""
+        if (fault := record_crash(task, member, crash)) is not None:
             self._table.fail_task(task, fault)
-        elif any(transfer.target for transfer in task.transfers):
-            # These parts are in the output, whose bytes are arbitrary after the executor's death.
-            task.release_buffers()
+        elif (next_member := choose_retry_member(task)) == self._context.member:
+            self._repeat_task(task)
+        else:
+            self._context.release_buffers(task.input_buffers)
+            self._owner.grant_task(next_member.address, task, self._squash_count, is_requested=False)
+
+    def _repeat_task(self, task: Task) -> None:
+        task.release_buffers()
+        if any(transfer.target for transfer in task.transfers):
+            # These parts were in the output, whose bytes are arbitrary after a failed attempt.
             self._resolver.release_inputs(task)
             self._request_inputs(task)
         else:
-            task.release_buffers()
             self.issue.add_task(task)

@@ -1,8 +1,9 @@
 """Moves subtasks of slow blocks from a node whose executors are all busy to idle ones.
 
-See docs/internals/reuse.md.
 A node offers work to a fixed set of peers, so that its connections stay few in a large cluster. A thief
 leases the outputs and names nothing. A lost grant or result ends the epoch, and with it every grant.
+A task whose executor has crashed moves in the same way, but to a node that the primary chooses.
+See docs/internals/reuse.md.
 """
 
 from collections.abc import Callable
@@ -29,20 +30,35 @@ from reorder.node.scheduling.task import (
     BlockTask,
     StolenTask,
     Subtask,
+    Task,
 )
 from reorder.node.transfer.resolver import BlockResolver
 from reorder.node.transfer.unnamed_buffers import BufferExchange
+from reorder.protocol.cluster import Member
 from reorder.protocol.identifiers import RequestId
-from reorder.protocol.stealing import WorkGrant, WorkOffer, WorkRefusal, WorkRequest, WorkResult
+from reorder.protocol.stealing import (
+    ExecutorCrash,
+    WorkGrant,
+    WorkOffer,
+    WorkRefusal,
+    WorkRequest,
+    WorkResult,
+)
 from reorder.storage.interface import Buffer, StorageFullError
 
 MAX_THIEVES = 32
+
+GrantedTask = BlockTask | Subtask
 
 _decode_result = msgpack.Decoder(TaskResult).decode
 
 
 class WorkOwner:
-    """The primary's side, for one epoch. on_result receives each subtask whose outputs have arrived."""
+    """The primary's side, for one epoch.
+
+    Each grant ends in on_result once its outputs have arrived, in on_return if the task has to run here, or
+    in on_crash if it was a further attempt of a crashed task and has crashed again.
+    """
 
     def __init__(
         self,
@@ -50,10 +66,14 @@ class WorkOwner:
         exchange: BufferExchange,
         issue: IssueQueue,
         table: TaskTable,
-        on_result: Callable[[Subtask, TaskResult], None],
+        on_result: Callable[[GrantedTask, TaskResult], None],
+        on_return: Callable[[Task], None],
+        on_crash: Callable[[GrantedTask, Member, ExecutorCrash], None],
     ) -> None:
         self._exchange = exchange
         self._on_result = on_result
+        self._on_return = on_return
+        self._on_crash = on_crash
         self._context = context
         self._issue = issue
         self._table = table
@@ -67,7 +87,8 @@ class WorkOwner:
         }
         self._peers = set(self._unoffered_peers)
         """The relation is symmetric, so one connection serves the offers of both ends."""
-        self._remote_subtasks: dict[RequestId, Subtask] = {}
+        self._grants: dict[RequestId, tuple[GrantedTask, bool]] = {}
+        """Each task that runs elsewhere, and WorkGrant.is_requested."""
         self._last_request_id = 0
 
     def forget_peer(self, peer: str) -> bool:
@@ -76,8 +97,8 @@ class WorkOwner:
         return peer in self._peers
 
     def handle_tick(self) -> None:
-        for request_id in [key for key, subtask in self._remote_subtasks.items() if subtask.is_cancelled]:
-            del self._remote_subtasks[request_id]
+        for request_id in [key for key, (task, _) in self._grants.items() if task.is_cancelled]:
+            del self._grants[request_id]
         if not self._unoffered_peers or not (tasks := self._find_waiting_blocks()):
             return
         seconds = sum(
@@ -95,47 +116,55 @@ class WorkOwner:
             self._unoffered_peers[peer] = None
             context.network.send(peer, WorkRefusal(context.epoch))
             return
+        self.grant_task(peer, subtask, squash_count, is_requested=True)
+
+    def grant_task(self, peer: str, task: GrantedTask, squash_count: int, is_requested: bool) -> None:
+        """Have peer run task, whose outputs must be allocated."""
         self._last_request_id += 1
         request_id = RequestId(self._last_request_id)
-        self._remote_subtasks[request_id] = subtask
-        subtask.set_state(GRANTED)
-        tile_ranges = subtask.stage.loop.get_tile_ranges(subtask.block)
-        grant = WorkGrant(
-            context.epoch, request_id, subtask.launch.command, subtask.key[1], tile_ranges, squash_count
-        )
-        context.network.send(peer, grant)
+        self._grants[request_id] = task, is_requested
+        task.set_state(GRANTED)
+        tiles = task.stage.loop.get_tile_ranges(task.block) if isinstance(task, Subtask) else task.block
+        epoch, command = self._context.epoch, task.launch.command
+        grant = WorkGrant(epoch, request_id, command, task.key[1], tiles, squash_count, is_requested)
+        if len(task.crashed_members) > 1:
+            grant.payloads = {key: data for key, data in task.launch.payloads.items() if data is not None}
+        self._context.network.send(peer, grant)
 
     def handle_answer(self, peer: str, answer: WorkResult) -> None:
-        if answer.result is None:
+        if answer.result is None and peer in self._peers:
             self._unoffered_peers[peer] = None
-        subtask = self._remote_subtasks.pop(answer.request_id, None)
-        if subtask is None or subtask.is_cancelled:
+        task, is_requested = self._grants.pop(answer.request_id, (None, False))
+        if task is None or task.is_cancelled:
             if answer.outputs is not None:
                 self._exchange.release_lease(peer, answer.outputs)
-            return
-        # A cancellation of subtask must not release what another process still writes to.
-        buffers, subtask.output_buffers = subtask.output_buffers, []
-        finish_subtask = partial(self._finish_subtask, subtask, answer, buffers)
-        if answer.outputs is None:
-            finish_subtask(True)
+        elif answer.crash is not None and not is_requested:
+            task.set_state(WAITING)
+            member = next(member for member in self._context.view.members if member.address == peer)
+            self._on_crash(task, member, answer.crash)
         else:
-            self._exchange.fill_buffers(peer, answer.outputs, buffers, finish_subtask)
+            # A cancellation of task must not release what another process still writes to.
+            buffers, task.output_buffers = task.output_buffers, []
+            finish_task = partial(self._finish_task, task, answer, buffers)
+            if answer.outputs is None:
+                finish_task(True)
+            else:
+                self._exchange.fill_buffers(peer, answer.outputs, buffers, finish_task)
 
-    def _finish_subtask(
-        self, subtask: Subtask, answer: WorkResult, buffers: list[Buffer], is_valid: bool
+    def _finish_task(
+        self, task: GrantedTask, answer: WorkResult, buffers: list[Buffer], is_valid: bool
     ) -> None:
-        if subtask.is_cancelled or not self._context.is_current:
+        if task.is_cancelled or not self._context.is_current:
             self._context.release_buffers(buffers)
             return
-        subtask.output_buffers = buffers
-        subtask.set_state(WAITING)
+        task.output_buffers = buffers
+        task.set_state(WAITING)
         if answer.result is None or not is_valid:
-            subtask.release_buffers()
-            self._issue.add_task(subtask)
+            self._on_return(task)
         else:
-            subtask.seconds = answer.seconds
-            self._context.tree.statistics["tasks_stolen"] += subtask.tile_count
-            self._on_result(subtask, _decode_result(answer.result))
+            task.seconds = answer.seconds
+            self._context.tree.statistics["tasks_stolen"] += task.tile_count
+            self._on_result(task, _decode_result(answer.result))
 
     def _find_waiting_blocks(self) -> list[BlockTask]:
         return [
@@ -210,13 +239,15 @@ class WorkThief:
     ) -> StolenTask | None:
         """Return the subtask, unless this node has not received the same commands as its primary."""
         context = self._context
-        self._requested_peer = None
+        if grant.is_requested:
+            self._requested_peer = None
+        payloads = grant.payloads or payloads
         if grant.squash_count != squash_count or not payloads.keys() >= set(grant.launch.digests):
             context.network.send(peer, WorkResult(context.epoch, grant.request_id))
             self._offers.pop(peer, None)
             return None
         launch = NodeLaunch(grant.launch, payloads, context, self._resolver)
-        return StolenTask(launch, grant.stage_index, grant.tile_ranges, peer, grant.request_id)
+        return StolenTask(launch, peer, grant)
 
     def return_result(self, subtask: StolenTask, result: TaskResult) -> None:
         context = self._context

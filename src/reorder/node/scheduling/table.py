@@ -261,7 +261,7 @@ class TaskTable:
             task.set_state(CANCELLED)
             self._release_task(task)
         if isinstance(task, StolenTask) and context.is_current:
-            context.network.send(task.peer, WorkResult(context.epoch, task.request_id))
+            context.network.send(task.peer, WorkResult(context.epoch, task.request_id, crash=task.crash))
         self._close_task(task)
         if isinstance(task, ChildTask):
             self.cancel_task(task.parent)

@@ -9,9 +9,10 @@ from reorder.node.scheduling.states import CANCELLED_STATES, TRANSITIONS, WAITIN
 from reorder.node.scheduling.subtasks import derive_stage
 from reorder.node.transfer.resolver import InputSet
 from reorder.primitives.stage import Loop, Stage
+from reorder.protocol.cluster import Member
 from reorder.protocol.grid import Region, get_region_shape
-from reorder.protocol.identifiers import RequestId
 from reorder.protocol.messages import TaskKey
+from reorder.protocol.stealing import ExecutorCrash, WorkGrant
 from reorder.protocol.version import BlockKey
 from reorder.storage.interface import Buffer
 
@@ -60,7 +61,10 @@ class Task(InputSet):
     seconds = 0.0
     """Running time that has not been reported."""
     expected_seconds = 0.0
-    crash_count = 0
+    crashed_members: tuple[Member, ...] = ()
+    """Where an executor has ended during this task, in order."""
+    crash: ExecutorCrash | None = None
+    """The latest one, except that a SIGKILL, which can come from outside, does not replace another."""
     has_inputs = False
 
     def __init__(self, launch: NodeLaunch, stage_index: int, stage: Stage, block: int) -> None:
@@ -173,15 +177,15 @@ class Subtask(ChildTask):
 
 
 class StolenTask(Task):
-    """The Subtask of another node. Its result goes back to peer."""
+    """The Subtask or the crashed BlockTask of another node. Its result goes back to peer."""
 
-    def __init__(
-        self, launch: NodeLaunch, stage_index: int, tile_ranges: Region, peer: str, request_id: RequestId
-    ) -> None:
-        stage = launch.descriptor.stages[stage_index]
-        super().__init__(launch, stage_index, *derive_stage(stage, tile_ranges))
+    def __init__(self, launch: NodeLaunch, peer: str, grant: WorkGrant) -> None:
+        stage, tiles = launch.descriptor.stages[grant.stage_index], grant.tiles
+        stage, block = (stage, tiles) if isinstance(tiles, int) else derive_stage(stage, tiles)
+        super().__init__(launch, grant.stage_index, stage, block)
+        self.is_whole_block = isinstance(tiles, int)
         self.peer = peer
-        self.request_id = request_id
+        self.request_id = grant.request_id
 
 
 def create_primary_task(launch: NodeLaunch, stage_index: int, block: int) -> PrimaryTask:

@@ -1,0 +1,90 @@
+"""A host that kills its executors, as one that is short of memory does, must not fail a correct launch."""
+
+import os
+import signal
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pytest
+
+import reorder as ro
+
+VALUES = np.arange(12 * 4096.0).reshape(12, 4096)
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with ro.LocalCluster(nodes=3, hosts=3, executors_per_node=1, memory_limit="256MiB") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    with ro.connect(cluster.address, min_block_elements=1) as client:
+        yield client
+
+
+def kill_executor_on(node_pids):
+    if os.getppid() in node_pids:
+        os.kill(os.getpid(), signal.SIGKILL)
+
+
+@pytest.mark.parametrize("host_count", [1, 2])
+@pytest.mark.parametrize("chunks", [(1, 512), (4, -1)])
+def test_tasks_run_on_another_host(cluster, client, host_count, chunks):
+    node_pids = cluster.node_pids[:host_count]
+
+    def double_tile(tile):
+        kill_executor_on(node_pids)
+        return tile * 2
+
+    result = ro.map_blocks(double_tile, ro.asarray(VALUES, chunks=chunks), dtype=float)
+    np.testing.assert_array_equal(result, VALUES * 2)
+    assert client.get_stats()["tasks_stolen"]
+
+
+def test_large_results_of_map_come_from_another_host(cluster, client):
+    node_pids = cluster.node_pids[:1]
+
+    def make_result(value):
+        kill_executor_on(node_pids)
+        return np.full(5_000_000, value, np.uint8)
+
+    results = ro.map(make_result, range(9))
+    assert [(item.size, item.min(), item.max()) for item in results] == [(5_000_000, i, i) for i in range(9)]
+
+
+def test_moved_task_raises_its_own_error(cluster, client):
+    node_pids = cluster.node_pids[:2]
+
+    def check_tile(tile, block_id=None):
+        kill_executor_on(node_pids)
+        if block_id[0] >= 5:
+            raise KeyError(block_id[0])
+        return tile
+
+    with pytest.raises(KeyError) as caught:
+        ro.map_blocks(check_tile, ro.asarray(VALUES, chunks=(1, -1)), dtype=float)
+    assert ro.get_fault(caught.value).tile_index == (5, 0)
+
+
+def test_error_names_the_crash_and_not_a_kill(cluster, client):
+    node_pids = cluster.node_pids[:2]
+
+    def crash_executor(tile, block_id=None):
+        kill_executor_on(node_pids)
+        return os._exit(7) if block_id[0] == 6 else tile
+
+    with pytest.raises(ro.ExecutorCrashError, match="exit code 7, 3 attempts") as caught:
+        ro.map_blocks(crash_executor, ro.asarray(VALUES, chunks=(1, -1)), dtype=float)
+    assert ro.get_fault(caught.value).tile_index == (6, 0)
+    assert all(f"node-{index}" in str(caught.value) for index in range(3))
+
+
+def test_kernel_prefers_to_kill_an_executor(cluster, client):
+    def read_score(pid):
+        return int(Path(f"/proc/{pid}/oom_score_adj").read_text())
+
+    (executor_pid,) = ro.map(lambda _: os.getpid(), [0])
+    assert read_score(executor_pid) > read_score(psutil.Process(executor_pid).ppid())
