@@ -54,9 +54,9 @@ def squash_after(node, key):
 
 
 def answer_grant(node, crash):
-    peer, grant = node.sent.pop()
-    assert (peer, type(grant)) == ("b", WorkGrant)
-    node.handle_event(PeerMessage(peer, WorkResult(grant.epoch, grant.request_id, crash=crash)))
+    grant = node.sent.pop()
+    assert type(grant) is WorkGrant
+    node.handle_event(PeerMessage("b", WorkResult(grant.epoch, grant.request_id, crash=crash)))
 
 
 def exit_executor(node, signal_number, tile):
@@ -131,10 +131,7 @@ def test_third_crash_is_a_fault(node):
     exit_executor(node, signal.SIGSEGV, 3)
     answer_grant(node, ExecutorCrash(-signal.SIGSEGV, 3, ""))
     assert node.tree.launches.fault is None
-    if node.requests:
-        exit_executor(node, signal.SIGSEGV, 3)
-    else:
-        answer_grant(node, ExecutorCrash(-signal.SIGSEGV, 3, ""))
+    exit_executor(node, signal.SIGSEGV, 3)
     fault = node.tree.launches.fault
     assert (fault.key, fault.kind) == ((1, 0, 3), FaultKind.EXECUTOR_CRASH)
 
