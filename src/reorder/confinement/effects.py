@@ -8,7 +8,7 @@ import resource
 import socket
 import sys
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext
 from functools import partial
 from importlib import import_module
@@ -26,7 +26,7 @@ from reorder.confinement.filters import (
 from reorder.confinement.import_hooks import add_import_hook
 from reorder.confinement.numba_cache import make_numba_cache_read_only
 
-__all__ = ["confine_executor", "is_confinement_available"]
+__all__ = ["confine_executor", "is_confinement_available", "prepare_confinement"]
 
 # No call that returns a writable descriptor of an external object is allowed, so these reach only the
 # descriptors that the executor held before, those that its node sends, and its own pipes and memfds.
@@ -87,6 +87,11 @@ def confine_executor() -> None:
 
     Descriptors that are already open stay writable, so the caller must hold none that a task must not reach.
     """
+    prepare_confinement()()
+
+
+def prepare_confinement() -> Callable[[], object]:
+    """Adapt the libraries to the filter of confine_executor, and return the function that loads it."""
     # This runs `uname -p` once per process. Importing h5py, as any read of a NetCDF-4 file does, asks for it.
     platform.processor()
     # Otherwise urllib3, which rasterio and many others import, binds a socket on import to probe for IPv6.
@@ -110,4 +115,4 @@ def confine_executor() -> None:
         call_filter.allow("flock", args=[match_int(1, operation, 0xFFFFFFFF & ~fcntl.LOCK_NB)])
     sys.dont_write_bytecode = True
     resource.setrlimit(resource.RLIMIT_CORE, get_no_core_limits())
-    call_filter.load()
+    return call_filter.load

@@ -9,6 +9,7 @@ from functools import cache, cached_property, lru_cache, reduce
 from traceback import walk_stack
 from types import FrameType, FunctionType, ModuleType
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
@@ -22,6 +23,8 @@ from reorder.user_code.user_modules import get_package_name, is_installed_module
 
 LIBRARY_MODULES = ("reorder", "numpy", "xarray", "pandas", "contextlib", "functools", "copy")
 _library_files: set[str] = set()
+registered_setups: WeakKeyDictionary[object, tuple[bytes, ...]] = WeakKeyDictionary()
+"""By session, its Environment.setups."""
 
 _CONDITION_FLAGS = {"divide by zero": 1, "overflow": 2, "underflow": 4, "invalid value": 8}
 """The arguments of an np.seterrcall handler, in the order of np.geterr."""
@@ -161,8 +164,14 @@ class CallerState:
     """How the calling line treats floating-point conditions and warnings."""
 
     def __init__(
-        self, filters: list[Any], error_modes: tuple[Any, ...], module_name: str, lineno: int
+        self,
+        filters: list[Any],
+        error_modes: tuple[Any, ...],
+        module_name: str,
+        lineno: int,
+        setups: tuple[bytes, ...],
     ) -> None:
+        self._setups = setups
         self._error_modes = dict(zip(_CONDITION_FLAGS, error_modes, strict=True))
         # Tasks report these conditions as warnings, which no filter may raise or drop.
         handled = [
@@ -196,11 +205,12 @@ class CallerState:
         """The warnings of a user's function have their own module and line."""
         filters = self._function_filters if stage.per_tile else self.environment.warning_filters
         if (manifest := get_user_manifest(stage)) is None:
-            return Environment(self.environment.error_state, filters, directory)
+            return Environment(self.environment.error_state, filters, directory, setups=self._setups)
         if ("warnings", "catch_warnings") in manifest.platform_globals:
             filters = self._all_function_filters
-        settings, packages = capture_settings(manifest, is_deferred), list_required_packages(manifest)
-        return Environment(self.environment.error_state, filters, directory, settings, packages)
+        settings = capture_settings(manifest, is_deferred)
+        packages = list_required_packages(manifest)
+        return Environment(self.environment.error_state, filters, directory, settings, packages, self._setups)
 
     def call_error_handler(self, texts: Iterable[str]) -> set[str]:
         """Pass the handled conditions among the texts of RuntimeWarnings to np.geterrcall(). Return those."""
@@ -232,15 +242,16 @@ class _FilterSet:
 _recent_filter_sets: list[_FilterSet] = []
 
 
-def capture_caller_state(module_name: str, lineno: int) -> CallerState:
-    """Return the current state for a line of a module."""
+def capture_caller_state(module_name: str, lineno: int, session: object = None) -> CallerState:
+    """Return the current state for a line of a module. make_environment needs the session."""
     for filter_set in _recent_filter_sets:
         if filter_set.filters == warnings.filters:
             break
     else:
         filter_set = _FilterSet(list(warnings.filters))
         _recent_filter_sets[:] = [filter_set, *_recent_filter_sets[:7]]
-    key = (tuple(np.geterr().values()), module_name, lineno if lineno in filter_set.linenos else 0)
+    setups = registered_setups.get(session, ()) if registered_setups and session else ()
+    key = (tuple(np.geterr().values()), module_name, lineno if lineno in filter_set.linenos else 0, setups)
     if (state := filter_set.states.get(key)) is None:
         state = filter_set.states[key] = CallerState(filter_set.filters, *key)
         # Stages can be fused only if they share this object.

@@ -165,6 +165,8 @@ class Environment(Struct, frozen=True, array_like=True, gc=False):
     """Encoded user_code.client_settings.ClientSettings. They may hold credentials, and must not be stored."""
     packages: tuple[str, ...] = ()
     """The installed packages that a user's function may run."""
+    setups: tuple[bytes, ...] | None = None
+    """As in user_code.setups. None for a launch that cannot fail, which is indifferent to its client's."""
 
 
 class Descriptor(Struct, array_like=True, gc=False):

@@ -89,7 +89,7 @@ def add_digest_stage(
     (digests,) = launch.add_stage(loop, kernel, operands, [spec], **{**stage_options, "per_tile": True})
     stage = launch.stages[-1]
     stage.digested = tuple([Output(make_placeholder(shape, dtype), axes) for shape, dtype, axes in outputs])
-    caller = capture_caller_state(launch.module_name, launch.origin.lineno)
+    caller = capture_caller_state(launch.module_name, launch.origin.lineno, launch.session)
     encoded_call = encode_call(stage, caller.make_environment(stage, get_working_directory()))
     function = launch.upload(encoded_call, make_single_tile(encoded_call.shape))
     origin = launch.origin

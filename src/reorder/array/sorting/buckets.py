@@ -65,7 +65,7 @@ def _admit_repeated_reads(lanes: Array, read_count: int) -> None:
         launch.origin, module_name = session.make_origin("sort")
         operands = [Operand(expression, make_identity_axes(lanes.ndim))]
         launch.add_stage(launch.plan_loop(lanes.tiles, operands), pack_kernel(discard_values), operands, ())
-        session.add_passes(launch, capture_caller_state(module_name, launch.origin.lineno))
+        session.add_passes(launch, capture_caller_state(module_name, launch.origin.lineno, session))
         session.admission.admit_work(launch, read_count)
 
 

@@ -151,9 +151,9 @@ class ForwardingPlanner:
             Stage(stage.loop, (Operand(node, stage.digested[0].axes),), (), pack_importable(discard_values))
         ]
         covered = self._find_covered_producers(stages)
-        consumer = LaunchPlan(
-            stages, [Environment(working_directory=last.environments[0].working_directory)], {}, []
-        )
+        first = last.environments[0]
+        environment = Environment(working_directory=first.working_directory, setups=first.setups)
+        consumer = LaunchPlan(stages, [environment], {}, [])
         if len(covered) > 1 and (plan := self._rewrite_plan(consumer, covered, False)):
             return ForwardedPass(*plan, False, covered)
         return None

@@ -266,7 +266,9 @@ class FrontEnd:
             if register.session is not self:
                 raise ValueError("the array belongs to another client")
             self.check_versions(value.versions)
-        caller = capture_caller_state(launch.module_name, launch.origin.lineno) if launch.stages else None
+        caller = (
+            capture_caller_state(launch.module_name, launch.origin.lineno, self) if launch.stages else None
+        )
         record = make_log_record(launch, caller)
         for stage in record.stages:
             self.check_versions(stage.inputs)

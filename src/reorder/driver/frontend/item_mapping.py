@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.driver.frontend.faults import MAP_OPERATION
-from reorder.driver.frontend.session import get_session
+from reorder.driver.frontend.session import Session, get_session
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.exceptions import load_in_client
 from reorder.primitives.expressions import Literal
@@ -33,7 +33,16 @@ def map(
     """
     if not callable(function):
         raise TypeError(f"the first argument of map must be callable, not {type(function).__name__}")
-    session = get_session()
+    return map_items(get_session(), MAP_OPERATION, function, items, side_effects)
+
+
+def map_items(
+    session: Session,
+    operation: str,
+    function: Callable[[Item], Result],
+    items: Iterable[Item],
+    side_effects: bool = False,
+) -> list[Result]:
     kernel, packed_items = pack_items(function, items)
     pickled_items = [item.data for item in packed_items]
     if not pickled_items:
@@ -41,7 +50,7 @@ def map(
     release = session.queue.output_release
     with session.lock:
         try:
-            with session.begin_launch(MAP_OPERATION, side_effects=side_effects, wait=True) as launch:
+            with session.begin_launch(operation, side_effects=side_effects, wait=True) as launch:
                 release.result_origin, release.results = launch.origin, []
                 operands = _upload_items(launch, kernel, pickled_items)
                 loop = launch.plan_loop((((1, len(pickled_items)),),), operands, per_tile=True)
