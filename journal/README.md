@@ -1,0 +1,99 @@
+# Journal
+
+The record of how `reorder` was designed: each problem, the options with their numbers, and what failed. An entry describes the
+code at its time. The [manual](../README.md#documentation) describes the present.
+
+| Directory | Contents |
+| --- | --- |
+| [decisions](#decisions) | One file for each design decision |
+| [measurements](#measurements) | Benchmarks, audits and reviews |
+| [bugs](bugs/README.md) | One file for each bug, with an index of its own |
+
+## Decisions
+
+- [Page faults in the memory arena](decisions/arena-page-faults.md)
+- [Lowering NumPy semantics to stages](decisions/array-lowering.md)
+- [Lazy sources and atomic publication](decisions/atomic-publication.md)
+- [Blocks, fusion and the other mechanisms, each by itself](decisions/blocks-and-fusion.md)
+- [Moving array bytes between hosts](decisions/bulk-transfer.md)
+- [The opening time of an array on a file server](decisions/clock-of-a-file-server.md)
+- [Items, results and sets: a closed list](decisions/closed-list-items.md)
+- [Commit and recovery](decisions/commit-and-recovery.md)
+- [A fork of the driver that has no observable effect](decisions/confined-fork.md)
+- [Replicating the record](decisions/consensus.md)
+- [Libraries that were written for Dask](decisions/dask-libraries.md)
+- [A cache of decoded chunks](decisions/decoded-cache.md)
+- [Format 2 of array descriptions](decisions/description-format-2.md)
+- [Stopping the effects of an evicted node](decisions/effect-leases.md)
+- [A black-box fault harness](decisions/fault-harness.md)
+- [Which region a fault names, and which arrays it keeps](decisions/fault-regions.md)
+- [Expressions over files](decisions/file-expressions.md)
+- [The first shuffle](decisions/first-shuffle.md)
+- [What a function depends on](decisions/function-identity.md)
+- [Ctrl-C at any point](decisions/interrupt-safety.md)
+- [Sorts, products and selections that do not fit](decisions/large-sorts-and-products.md)
+- [Fusing consecutive launches of a user's function](decisions/launch-fusion.md)
+- [Built-in results that do not fit](decisions/lazy-results.md)
+- [Checking links before and after an eviction](decisions/link-checks.md)
+- [Routing around broken links](decisions/link-relays.md)
+- [Functions that need a whole axis](decisions/long-axes.md)
+- [Failure detection and the shard map](decisions/membership.md)
+- [NetCDF in tasks](decisions/netcdf-tasks.md)
+- [The structure of the node](decisions/node-structure.md)
+- [Tracebacks, progress and start-up time](decisions/notebook-display.md)
+- [Publication in an object store](decisions/object-store-publication.md)
+- [Object stores](decisions/object-stores.md)
+- [The state of installed packages](decisions/package-state.md)
+- [Packet loss and slow pairs between machines](decisions/packet-loss.md)
+- [A rechunk that does not fit: passes over the source](decisions/passes.md)
+- [Portability and the assumptions about the platform](decisions/portability.md)
+- [From precise interrupts to precise exceptions](decisions/precise-interrupts.md)
+- [Starting and stopping processes](decisions/process-launch.md)
+- [A user function whose result does not fit](decisions/recomputed-results.md)
+- [Tasks whose result depends on when or where they run](decisions/reproducible-tasks.md)
+- [Repeating only what was lost](decisions/restricted-replay.md)
+- [A cache for results that are not stored](decisions/result-cache.md)
+- [Reading and raising from retired state](decisions/retired-observation.md)
+- [What a retry may keep](decisions/retry-checks.md)
+- [Keeping finished work](decisions/reuse.md)
+- [When to run ahead, and how far](decisions/runahead.md)
+- [Copying a block between two nodes of one host](decisions/same-host-copy.md)
+- [Finer shards, unequal nodes and drains](decisions/shard-layers.md)
+- [Kernels that a program uses more than once](decisions/shared-subexpressions.md)
+- [The whole-system simulator](decisions/simulator.md)
+- [Small launches](decisions/small-launches.md)
+- [Spill and write-behind](decisions/spill-and-write-behind.md)
+- [What a coordinator may store of a source](decisions/stored-credentials.md)
+- [Reductions that stream](decisions/streaming-reductions.md)
+- [Effects, output and exceptions of speculative tasks](decisions/task-effects.md)
+- [Kinds and states of a node's tasks](decisions/task-states.md)
+- [Transport](decisions/transport.md)
+- [The user's own modules](decisions/user-modules.md)
+- [Overriding xarray's per-group and per-window code](decisions/xarray-grouped-reductions.md)
+- [Patching xarray safely](decisions/xarray-patches.md)
+- [Reading and writing Zarr chunks](decisions/zarr-chunk-path.md)
+
+## Measurements
+
+- [Auditing the array layer against NumPy](measurements/array-audit.md)
+- [Audit of fusion, the cache and the driver's transfers](measurements/audit-of-fusion-and-cache.md)
+- [Auditing retired observation, reuse and expressions](measurements/audit-of-recomputation.md)
+- [Auditing the restricted replay, data connections and results that do not fit](measurements/audit-of-restricted-replay.md)
+- [The baseline](measurements/baseline.md)
+- [The executor's cost per task and per tile](measurements/executor-costs.md)
+- [A second search for wrong values](measurements/further-cases.md)
+- [The main job on 32 cores](measurements/main-job-on-32-cores.md)
+- [The main job: roofline and profile](measurements/main-job-roofline.md)
+- [Memory growth in the soak](measurements/memory-growth-in-the-soak.md)
+- [Missed targets](measurements/missed-targets.md)
+- [Round trips of the main job on S3](measurements/object-store-round-trips.md)
+- [Memory and speed of built-in kernels on large tiles](measurements/operation-memory.md)
+- [Peak memory](measurements/peak-memory.md)
+- [What the last checks of 0.3 found](measurements/release-checks-0.3.md)
+- [Review of changed tests](measurements/review-of-changed-tests.md)
+- [Running on 600 and 1,000 machines](measurements/scale.md)
+- [The main job on 16 and on 600 machines](measurements/separate-machines.md)
+- [The targets of release 0.3](measurements/targets-0.3.md)
+- [The duration of `make test`](measurements/test-duration.md)
+- [xarray analyses beside Dask](measurements/xarray-against-dask.md)
+- [Untuned analyses from compressed files (B1)](measurements/xarray-from-files.md)
