@@ -127,6 +127,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Arrays of few blocks fill some nodes first (open)](few-blocks-unbalance-nodes.md)
 - [The files of one write were published one by one](files-are-published-one-by-one.md)
 - [find_failures listed good tiles after an overwrite](find-failures-after-overwrite.md)
+- [Fixes by release](fixes-by-release.md)
 - [The test of interrupted locks ended early](flaky-lock-test.md)
 - [float16 with NaN was not sorted](float16-sort.md)
 - [flox filled a group of NaN if its labels were distributed](flox-default-min-count.md)
