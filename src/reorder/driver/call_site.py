@@ -208,7 +208,7 @@ class CallerState:
             return Environment(self.environment.error_state, filters, directory, setups=self._setups)
         if ("warnings", "catch_warnings") in manifest.platform_globals:
             filters = self._all_function_filters
-        settings = capture_settings(manifest, is_deferred)
+        settings = capture_settings(manifest, is_deferred, self._setups)
         packages = list_required_packages(manifest)
         return Environment(self.environment.error_state, filters, directory, settings, packages, self._setups)
 

@@ -75,7 +75,7 @@ class TaskRequest(Struct, array_like=True, gc=False):
     driver_clock_lead: float = 0.0
     """As in node.context.EpochContext."""
     import_settings: bytes = b""
-    """The ClientSettings of a function inside the task. Its readers import with the same variables."""
+    """The encoded Environment of a function inside the task, with whose variables and setups it starts."""
 
 
 class TaskStatus(IntEnum):

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from reorder.executor.capture import OutputCapture
 from reorder.executor.messages import TaskRequest
+from reorder.executor.setup_runner import SetupRunner
 from reorder.executor.user_tasks import UserTaskMonitor
 from reorder.primitives.execution import BlockRun, get_user_manifest
 from reorder.primitives.recomputation import (
@@ -18,6 +19,7 @@ from reorder.protocol.messages import TaskProperties
 
 def run_recorded_call(
     monitor: UserTaskMonitor,
+    setups: SetupRunner,
     capture: OutputCapture,
     request: TaskRequest,
     call: RecordedCall,
@@ -25,6 +27,9 @@ def run_recorded_call(
     first_run: FirstRun | None,
 ) -> Outputs:
     """Run call inside the task of request as its own launch would, and return its output."""
+    if not setups.can_reach(call.environment.setups):
+        raise RestartRequired(call.environment)
+    setups.run_setups(call.environment.setups, request.epoch)
     with capture.separate_output(call.environment) as outputs:
         if (manifest := get_user_manifest(call.stage)) is None:
             run_in_process(call, run)
@@ -37,7 +42,8 @@ def run_recorded_call(
             return_time=first_run.return_time if first_run else 0.0,
         )
         if monitor.is_executor_stale(request, call.stage, manifest):
-            raise RestartRequired(call.environment.settings)
+            raise RestartRequired(call.environment)
+        setups.stop_if_unprotected(manifest)
         monitor.run_function(request, call.stage, manifest, run, None)
         if first_run and first_run.is_predicted and TaskProperties.READS_FILES in monitor.properties:
             raise RuntimeError("a predicted function has read a file, which may change before its line")

@@ -123,6 +123,15 @@ class UserTaskMonitor:
         finally:
             self._library_state.installed_code.record_imports(variables)
 
+    @contextmanager
+    def accept_setup(self) -> Iterator[None]:
+        """Surround a setup with this: its changes stay, and the client has shown its output."""
+        self._packages.prepare_setup()
+        with self._capture.separate_output(Environment()), self._file_reads.pause_watching():
+            yield
+            self._library_settings.accept_setup()
+            self._library_state.installed_code.record_imports(None)
+
     def is_executor_stale(self, request: TaskRequest, stage: Stage, manifest: CodeManifest | None) -> bool:
         """Return whether an earlier task may have left something that would give this one a wrong value.
 

@@ -8,6 +8,8 @@ import sys
 import time
 import traceback
 from collections import Counter
+from collections.abc import Callable
+from contextlib import nullcontext
 from functools import partial
 from typing import Any, NoReturn
 from weakref import ref
@@ -18,7 +20,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
-from reorder.confinement.effects import confine_executor, is_confinement_available
+from reorder.confinement.effects import is_confinement_available, prepare_confinement
 from reorder.errors import UnrepeatableResultError
 from reorder.executor.capture import OutputCapture
 from reorder.executor.compact_reader import CompactReader, ExpressionReader
@@ -37,6 +39,7 @@ from reorder.executor.messages import (
 )
 from reorder.executor.recomputation import run_recorded_call
 from reorder.executor.result_frames import send_result_frame
+from reorder.executor.setup_runner import SetupRunner
 from reorder.executor.user_tasks import UserTaskMonitor
 from reorder.linux import request_kill_on_parent_exit
 from reorder.primitives.decoded_cache import decoded_cache, get_cache_capacity
@@ -60,7 +63,7 @@ from reorder.primitives.payload import PayloadExpiry
 from reorder.primitives.phase_timers import copy_timer, enable_phase_timers, import_timer, read_timer
 from reorder.primitives.recomputation import UNREPEATABLE_ADVICE, RestartRequired, call_runner, make_refusal
 from reorder.primitives.source_io import open_file_cache, read_counter
-from reorder.primitives.stage import Stage, make_decoder
+from reorder.primitives.stage import Environment, Stage, make_decoder
 from reorder.protocol.grid import Region, get_region_shape
 from reorder.protocol.identifiers import Epoch
 from reorder.protocol.messages import Location, PhaseTimes, TaskProperties, TaskSummary
@@ -72,8 +75,14 @@ from reorder.user_code.process_state import enter_directory
 
 _STATE_CONFLICT_MESSAGE = (
     "the results of several functions do not fit in the cluster, so one task runs all of them again. One of "
-    f"them leaves state in its process that could change the result of another, so {UNREPEATABLE_ADVICE}"
+    "them leaves state in its process that could change the result of another, or was launched with other "
+    f"setup functions, so {UNREPEATABLE_ADVICE}"
 )
+
+
+def _get_first_environment(request: TaskRequest) -> Environment:
+    data = request.import_settings
+    return msgpack.decode(data, type=Environment) if data else request.environment
 
 
 class TaskRunner:
@@ -85,7 +94,10 @@ class TaskRunner:
         capture: OutputCapture,
         progress: memoryview,
         monitor: UserTaskMonitor | None = None,
+        confine: Callable[[], object] | None = None,
     ) -> None:
+        """confine is called before the first task, after its setups."""
+        self._setups = SetupRunner(monitor.accept_setup if monitor else nullcontext, confine)
         self._mapper = mapper
         self._monitor = monitor
         self._capture = capture
@@ -103,7 +115,7 @@ class TaskRunner:
             self._payloads.clear()
             self._payloads.update(payloads)
         if self._monitor is not None:
-            self._monitor.import_settings = request.import_settings or request.environment.settings
+            self._monitor.import_settings = _get_first_environment(request).settings
         try:
             result = self._run_stage(request, self._decode_stage(request.stage))
             # A lease ends with its epoch, so the result stands only if every owner is still in that epoch.
@@ -121,11 +133,14 @@ class TaskRunner:
         if monitor is None:
             return self._run_on_blocks(request, stage, None, [])
         manifest = None if request.is_probe else get_user_manifest(stage)
-        if monitor.is_executor_stale(request, stage, manifest):
+        setups = None if request.is_probe else request.environment.setups
+        if self._setups.is_stale(setups, request.epoch) or monitor.is_executor_stale(
+            request, stage, manifest
+        ):
             return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
         if request.squashed_sequence is not None:  # The squash precedes the functions that this task runs.
             request = replace(request, squashed_sequence=None)
-        call_runner.run_call = partial(run_recorded_call, monitor, self._capture, request)
+        call_runner.run_call = partial(run_recorded_call, monitor, self._setups, self._capture, request)
         decoded_cache.begin_task((manifest or get_user_manifest(stage)) is None, stage.lazy_operands)
         network_access.can_move_task = monitor.is_confined and manifest is None
         blocks: list[ref[NDArray[Any]]] = []
@@ -177,6 +192,7 @@ class TaskRunner:
         if request.side_effects:
             reader = self._make_checked_reader(reader, request.epoch)
         if request.is_probe:
+            self._setups.run_setups(None, request.epoch)
             result = TaskResult(TaskStatus.SUCCESS, 0, b"", [])
         else:
             outputs = [
@@ -212,20 +228,26 @@ class TaskRunner:
         hasher = OutputHasher(outputs, request.block)
         self._capture.begin(request.environment)
         try:
+            self._run_setups(request, stage, _get_first_environment(request))
             run = BlockRun(stage, request.block, reader, outputs, self._progress, hasher.get_consumer())
             if stage.digested and request.side_effects and not (manifest and manifest.is_stateless):
                 raise make_refusal(stage, "has external effects, such as writing a file")
             if manifest is not None and self._monitor is not None:
+                # The operands may be recomputed results of launches that precede a setup, or follow none.
+                if not self._setups.can_reach(request.environment.setups):
+                    raise RestartRequired(request.environment)
+                self._run_setups(request, stage, request.environment)
+                self._setups.stop_if_unprotected(manifest)
                 is_complete = self._monitor.run_function(request, stage, manifest, run, on_failure)
             else:
                 is_complete = run.run_kernel(load_kernel(stage, run.get_current_tile), on_failure)
         except RestartRequired as restart:
             self._capture.finish()
-            (settings,) = restart.args
-            if self._is_first_task and (request.import_settings or not settings):
+            if self._is_first_task and request.import_settings:
                 detail = encode_exception(UnrepeatableResultError(_STATE_CONFLICT_MESSAGE), "")
                 return TaskResult(TaskStatus.EXCEPTION, self._progress[CURRENT_TILE], detail, [])
-            return TaskResult(TaskStatus.STALE_EXECUTOR, 0, settings if self._is_first_task else b"", [])
+            detail = msgpack.encode(restart.args[0]) if self._is_first_task else b""
+            return TaskResult(TaskStatus.STALE_EXECUTOR, 0, detail, [])
         except NetworkRequired:
             self._capture.finish()
             return TaskResult(TaskStatus.NETWORK_REQUIRED, 0, b"", [])
@@ -248,6 +270,11 @@ class TaskRunner:
         else:
             status, tile, detail, digest = TaskStatus.SUCCESS, 0, b"", hasher.compute_digest()
         return TaskResult(status, tile, detail, records, TaskSummary(digest, properties), failures=failures)
+
+    def _run_setups(self, request: TaskRequest, stage: Stage, environment: Environment) -> None:
+        if environment.setups:  # A failure of a setup is that of the first tile.
+            self._progress[CURRENT_TILE] = stage.loop.get_first_tile(request.block)
+        self._setups.run_setups(environment.setups, request.epoch)
 
     def _exit_if_forked(self, error: BaseException | None) -> None:
         """End a child that the task has forked and that has left the function, as a script's child would."""
@@ -318,10 +345,9 @@ def run_executor(config: ExecutorConfig) -> None:
     faulthandler.enable(config.output_files.stack, all_threads=False)
     faulthandler.register(STACK_SIGNAL, config.output_files.stack, all_threads=False)
     mapper = LocationMapper(config.arenas)
-    runner = TaskRunner(mapper, capture, progress, UserTaskMonitor(capture, is_confined))
+    monitor = UserTaskMonitor(capture, is_confined)
+    runner = TaskRunner(mapper, capture, progress, monitor, prepare_confinement() if is_confined else None)
     decode_request = msgpack.Decoder(TaskRequest).decode
-    if is_confined:
-        confine_executor()
     open_file_cache.is_enabled = True
     enable_phase_timers()
     payload_expiry = PayloadExpiry(time.perf_counter())

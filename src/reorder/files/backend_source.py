@@ -19,6 +19,8 @@ import cloudpickle
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.driver.call_site import registered_setups
+from reorder.driver.frontend.session import get_session
 from reorder.errors import SourceChangedError
 from reorder.files.gdal_options import GdalCredentials, GdalOptions, apply_gdal_options
 from reorder.files.posix.fingerprints import (
@@ -194,7 +196,9 @@ def capture_reader_state(backend: object) -> tuple[bytes, ...] | None:
         is_platform_module(module_name) and module_name != "__main__"
     ):
         return None
-    assignments = pickle_assigned_globals(pickle_with_modules(backend)[1])
+    assignments = pickle_assigned_globals(
+        pickle_with_modules(backend)[1], registered_setups.get(get_session(), ())
+    )
     return assignments.lasting, assignments.per_task[0]
 
 

@@ -60,7 +60,7 @@ _decode_call = make_decoder(RecordedCall)
 
 
 class RestartRequired(BaseException):
-    """The executor holds state that could change the function's result. args[0] is its ClientSettings."""
+    """The executor holds state that could change the function's result. args[0] is its Environment."""
 
 
 class FirstRun(NamedTuple):

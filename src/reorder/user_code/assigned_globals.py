@@ -64,6 +64,7 @@ from reorder.user_code.package_state import SUBCLASSES_ATTRIBUTE, ContextValue, 
 from reorder.user_code.platform_patches import get_platform_watch
 from reorder.user_code.reachability import ReachableState
 from reorder.user_code.reductions import PickledCall
+from reorder.user_code.setups import Setups
 from reorder.user_code.user_modules import ENVIRONMENT_NAMES, get_filename, get_package_name, is_user_code
 from reorder.user_code.value_identity import is_process_number
 
@@ -149,7 +150,7 @@ def _is_cache(change: Change) -> bool:
 class _Scope:
     """The globals that a function can use, and their changes at one moment."""
 
-    def __init__(self, module_names: tuple[str, ...], names: tuple[str, ...]) -> None:
+    def __init__(self, module_names: tuple[str, ...], names: tuple[str, ...], setups: Setups) -> None:
         reachable, self._detector = ReachableState(module_names, names), ChangeDetector()
         objects = reachable.find_new_objects()
         getters = [(value, site) for value, _, site in objects if is_cached_getter(value)]
@@ -190,7 +191,7 @@ class _Scope:
         first_names = sorted(
             {get_package_name(name) if is_inspected_module(name) else name for name in module_names}
         )
-        self._fresh = find_fresh_state(first_names, reachable.globals)
+        self._fresh = find_fresh_state(first_names, reachable.globals, setups)
         self._variables, self._module_count = self._fresh.read_variables(), len(sys.modules)
         comparison = PackageComparison(self._fresh, reachable)
         self._paths = {id(value): path for path, value in comparison.counterparts.values()}
@@ -346,7 +347,7 @@ def _check_is_handle(change: Change, error: Exception) -> None:
         raise pickle.PicklingError(
             f"the program has changed {site.module_name}.{site.global_name}, which the function can use, but "
             f"the new value of type {type(change.value).__name__} cannot be sent to the nodes: {error}. "
-            "Make that change inside the function"
+            "Make that change in a function that you pass to client.register_setup"
         ) from error
 
 
@@ -357,7 +358,7 @@ def _pickle_assignments(assignments: list[tuple[Any, ...]]) -> bytes:
 _scopes: dict[object, _Scope] = {}
 
 
-def pickle_assigned_globals(manifest: CodeManifest) -> Assignments:
+def pickle_assigned_globals(manifest: CodeManifest, setups: Setups) -> Assignments:
     watch = get_platform_watch(manifest)
     patches = [
         _make_assignment(Change(path, name, value, make_module_site(path[0])), value)
@@ -376,7 +377,7 @@ def pickle_assigned_globals(manifest: CodeManifest) -> Assignments:
     if not module_names:
         return Assignments(per_task=(_pickle_assignments(patches), b""))
     names = (*manifest.library_names, *sorted(name for _, name in watch.tables))
-    scope = _scopes.pop(scope_key := (module_names, names), None)
+    scope = _scopes.pop(scope_key := (module_names, names, setups), None)
     _scopes[scope_key] = scope = scope if scope and scope.is_current() else _Scope(*scope_key)
     if len(_scopes) > MAX_SCOPES:
         del _scopes[next(iter(_scopes))]

@@ -7,19 +7,20 @@ import gc
 import math
 from collections.abc import Callable
 from functools import lru_cache, partial, update_wrapper
-from types import FunctionType
-from typing import Any
+from types import FunctionType, ModuleType
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from reorder.user_code.code_facts import analyze_code, get_function_state
+from reorder.user_code.handles import compute_fingerprint, measure_pickle
 from reorder.user_code.object_graph import SCALAR_TYPES
-from reorder.user_code.purity import is_stateless
-from reorder.user_code.user_modules import find_imported_names
+from reorder.user_code.task_scope import get_task_scope
+from reorder.user_code.user_modules import find_imported_names, is_installed_module
 
-MAX_SENT_ENTRIES = 1024
-MAX_SENT_OBJECTS = 8192
-MAX_SENT_BYTES = 8 << 20
+MAX_PLAIN_OBJECTS = 8192
+MAX_SENT_BYTES = 24 << 20
+"""Of the entries of one cache."""
 
 Entry = tuple[tuple[Any, ...], dict[str, Any], Any]
 """The arguments, the keywords and the result of a call."""
@@ -27,7 +28,7 @@ Entry = tuple[tuple[Any, ...], dict[str, Any], Any]
 
 def read_cache_entries(function: Any) -> list[Entry]:
     """A key is one int or str, or the arguments, a marker with the keywords, and if typed their types."""
-    if not 0 < function.cache_info().currsize <= MAX_SENT_ENTRIES:
+    if not function.cache_info().currsize:
         return []
     referents, entries = gc.get_referents(function), []
     # The keys and results of a bounded cache precede these two.
@@ -49,7 +50,7 @@ def list_plain_data(value: object) -> list[Any] | None:
     """Return value and its parts, or None unless it is a few numbers, strings and arrays in containers."""
     items: list[Any] = [value]
     for item in items:
-        if type(item) in (dict, list, tuple) and len(items) + len(item) <= MAX_SENT_OBJECTS:
+        if type(item) in (dict, list, tuple) and len(items) + len(item) <= MAX_PLAIN_OBJECTS:
             items += [*item, *item.values()] if type(item) is dict else item
         elif type(item) is np.ndarray or issubclass(type(item), np.generic):
             if item.dtype.hasobject:
@@ -59,32 +60,53 @@ def list_plain_data(value: object) -> list[Any] | None:
     return items
 
 
-def select_sent_entries(cached_function: Any) -> list[Entry]:
-    """Each task calls the function for any other result, which may be a handle or stand for an effect."""
-    function = cached_function.__wrapped__
-    if type(function) is not FunctionType or not cached_function.cache_info().currsize:
-        return []
+class UnsentResult(NamedTuple):
+    """A task calls the function again for this entry, and raises if the result has another fingerprint."""
+
+    fingerprint: bytes
+
+
+class RepeatedCall(NamedTuple):
+    """The entry may only record an effect on a library. A task repeats the call, and then returns result."""
+
+    result: object
+
+
+def _is_marker(result: object) -> bool:
+    return result is None or result is True or (type(result) is str and not result)
+
+
+def _names_library(function: object) -> bool:
+    """Return whether function uses an installed module other than NumPy and math."""
+    if type(function) is not FunctionType:
+        return True
     code = function.__code__
     _, global_values, cell_values, _ = get_function_state(function, analyze_code(code, code.co_filename))
-    variables = [
-        value
+    return bool(find_imported_names(code, None)) or any(
+        is_installed_module(value.__name__ if type(value) is ModuleType else getattr(value, "__module__", ""))
         for value in (*global_values.values(), *cell_values.values())
-        if value is not np and value is not math
-    ]
-    if find_imported_names(code, None) or not list_plain_data(variables):
-        return []  # It may configure a library, and that effect would not travel with its result.
-    is_repeatable = not variables and is_stateless(function)
-    entries, byte_count = [], 0
-    for entry in read_cache_entries(cached_function):
-        if not (items := list_plain_data(entry)):
-            continue
-        is_mutable = any(type(item) in (dict, list, np.ndarray) for item in list_plain_data(entry[2]) or ())
-        if is_mutable or not is_repeatable:
-            entries.append(entry)
-            byte_count += sum(
-                len(item) if type(item) in (str, bytes) else getattr(item, "nbytes", 8) for item in items
-            )
-    return entries if byte_count <= MAX_SENT_BYTES else []
+        if value is not np and value is not math and (callable(value) or type(value) is ModuleType)
+    )
+
+
+def select_sent_entries(cached_function: Any) -> list[Entry]:
+    """Return the entries with their results, or with an UnsentResult or a RepeatedCall in place of one."""
+    entries = read_cache_entries(cached_function) if get_task_scope() is None else []
+    if entries and _names_library(cached_function.__wrapped__):
+        entries = [
+            (arguments, keywords, RepeatedCall(result) if _is_marker(result) else result)
+            for arguments, keywords, result in entries
+        ]
+    if measure_pickle(entries) <= MAX_SENT_BYTES:
+        return entries
+    sent_entries, remaining_bytes = list[Entry](), float(MAX_SENT_BYTES)
+    for arguments, keywords, result in entries:
+        if (byte_count := measure_pickle((arguments, keywords, result))) <= remaining_bytes:
+            remaining_bytes -= byte_count
+            sent_entries.append((arguments, keywords, result))
+        elif measure_pickle((arguments, keywords)) < math.inf:  # No task has the client's handle to pass.
+            sent_entries.append((arguments, keywords, UnsentResult(compute_fingerprint(result))))
+    return sent_entries
 
 
 def create_fillable_cache(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:
@@ -92,11 +114,39 @@ def create_fillable_cache(function: Callable[..., Any], parameters: dict[str, An
 
 
 def fill_cache(cached_function: Any, state: tuple[list[Entry], dict[str, Any]]) -> None:
-    """cached_function is a result of create_fillable_cache. Its partial returns each result for one call."""
-    target: Any = [item for item in gc.get_referents(cached_function) if type(item) is partial][-1]
-    (entries, attributes), target_state = state, target.__reduce__()[2]
+    """Make the partial that cached_function calls on a miss return the results of the client's entries."""
+    (entries, attributes), function = state, cached_function.__wrapped__
     vars(cached_function).update(attributes)
-    for arguments, keywords, result in entries:
-        target.__setstate__((lambda result, /, *_, **__: result, (result,), None, None))
-        cached_function(*arguments, **keywords)
-    target.__setstate__(target_state)
+    type(cached_function).cache_clear(cached_function)  # The source of its module may have called it.
+    if not entries:
+        return
+    get_results = lru_cache(None, cached_function.cache_parameters()["typed"])(lambda *_, **__: list[Any]())
+
+    def find_result(*arguments: Any, **keywords: Any) -> Any:
+        while entries:  # Before the first call, an argument may be too incomplete to be hashed.
+            entry = entries.pop()
+            get_results(*entry[0], **entry[1]).append(entry[2])
+        if not (results := get_results(*arguments, **keywords)):
+            return function(*arguments, **keywords)
+        if type(results[0]) is RepeatedCall:
+            function(*arguments, **keywords)
+            return results.pop().result
+        if type(results[0]) is not UnsentResult:
+            return results.pop()
+        if compute_fingerprint(result := function(*arguments, **keywords)) != results[0].fingerprint:
+            raise RuntimeError(
+                f"{function.__qualname__} returned another value in a task than the client has cached, which "
+                f"cannot be pickled in MAX_SENT_BYTES={MAX_SENT_BYTES}. Call its cache_clear() before the "
+                "launch, or pass the part that the function needs as an argument"
+            )
+        results.clear()
+        return result
+
+    def clear_cache() -> None:
+        entries.clear()
+        get_results.cache_clear()
+        type(cached_function).cache_clear(cached_function)
+
+    target: Any = [item for item in gc.get_referents(cached_function) if type(item) is partial][-1]
+    target.__setstate__((find_result, (), None, None))
+    cached_function.cache_clear = clear_cache

@@ -240,6 +240,10 @@ class Classifier:
     def record_set(self, elements: Collection[Any]) -> None:
         self._has_unstable_set |= len(elements) > 1 and not all(map(_has_stable_hash, elements))
 
+    def record_handle(self) -> None:
+        """The state of an object that a setup has created outlasts a task."""
+        self._is_irreproducible = True
+
     def record_cached_function(self, function: object) -> None:
         if type(function) is FunctionType:
             self._can_cache_generator |= not _SEEDING_NAMES.isdisjoint(function.__code__.co_names)

@@ -8,6 +8,7 @@ import pickle
 import posix
 import re
 import sys
+from collections.abc import Iterable
 from functools import cache, lru_cache
 
 import psutil
@@ -27,6 +28,7 @@ from reorder.user_code.library_settings import (
 )
 from reorder.user_code.package_scope import find_dependencies
 from reorder.user_code.package_versions import PackageVersions, find_package_versions
+from reorder.user_code.setups import Setups
 from reorder.user_code.user_modules import get_imported_module, is_third_party_path
 
 _EXECUTOR_VARIABLES = re.compile(
@@ -57,6 +59,8 @@ class ClientSettings(Struct, frozen=True, array_like=True, gc=False):
     named_files: NamedFiles = NamedFiles()
 
 
+setup_unit_registries: dict[Setups, tuple[str, ...]] = {}
+"""The result of describe_unit_registry in an executor."""
 _NO_SETTINGS = ClientSettings()
 _last_variables: dict[bytes, bytes] = {}
 _changed_names: set[bytes] = set()
@@ -86,20 +90,28 @@ def _read_initial_variables() -> dict[bytes, bytes]:
     return {os.fsencode(name): os.fsencode(value) for name, value in psutil.Process().environ().items()}
 
 
-def capture_settings(manifest: CodeManifest, is_deferred: bool = False) -> bytes:
+def _select_names(manifest: CodeManifest, package_names: Iterable[bytes] = ()) -> set[bytes]:
+    named = record_changed_variables().keys() & {*map(os.fsencode, manifest.named_variables), *package_names}
+    return _changed_names.union(name for name in named if not _HOST_VARIABLES.fullmatch(name))
+
+
+def select_variables(
+    manifest: CodeManifest, package_names: Iterable[bytes] = ()
+) -> dict[bytes, bytes | None]:
+    """Return ClientSettings.variables. The function's packages may read package_names."""
+    names, variables = sorted(_select_names(manifest, package_names)), posix.environ
+    return {name: variables.get(name) for name in names if _is_sent(name, variables.get(name, b""))}
+
+
+def capture_settings(manifest: CodeManifest, is_deferred: bool = False, setups: Setups = ()) -> bytes:
     """Return the encoded ClientSettings for a function at this moment. Equal settings give equal bytes."""
     if manifest.is_stateless:  # It can still format an array.
         data = _pickle_changes("numpy", LIBRARIES["numpy"].read_options(sys.modules["numpy"]))
         return msgpack.encode(ClientSettings(options={"numpy": data})) if data else b""
-    variables = record_changed_variables()
-    _check_unit_registry(manifest)
-    assignments = pickle_assigned_globals(manifest)
-    named = {name for name in map(os.fsencode, manifest.named_variables) if name in variables}
-    named |= variables.keys() & assignments.named_variables
-    names = _changed_names.union(name for name in named if not _HOST_VARIABLES.fullmatch(name))
-    sent = {name: variables.get(name) for name in sorted(names) if _is_sent(name, variables.get(name, b""))}
+    _check_unit_registry(manifest, setups)
+    assignments = pickle_assigned_globals(manifest, setups)
     settings = ClientSettings(
-        sent,
+        select_variables(manifest, named := assignments.named_variables),
         {
             name: data
             for name, options in read_library_options().items()
@@ -109,7 +121,7 @@ def capture_settings(manifest: CodeManifest, is_deferred: bool = False) -> bytes
         assignments.lasting,
         assignments.per_task,
         assignments.import_variables,
-        tuple(sorted(filter(_is_program_variable, variables.keys() - names)))
+        tuple(sorted(filter(_is_program_variable, posix.environ.keys() - _select_names(manifest, named))))
         if manifest.reads_variables
         else (),
         find_package_versions(frozenset(manifest.packages)),
@@ -118,25 +130,25 @@ def capture_settings(manifest: CodeManifest, is_deferred: bool = False) -> bytes
     return b"" if settings == _NO_SETTINGS else msgpack.encode(settings)
 
 
-def _check_unit_registry(manifest: CodeManifest) -> None:
-    """Raise for the changes to pint's unpicklable registry without which a task would give other numbers."""
+def describe_unit_registry(_: object = None) -> tuple[str, ...]:
+    """Return the changes to pint's unpicklable registry without which a task would give other numbers."""
     if (pint := get_imported_module("pint")) is None:
-        return
-    state = vars(
-        registry := pint.application_registry.get()
-    )  # An attribute would initialize a lazy registry.
-    is_redefined = "_active_ctx" in state and any(
-        item.redefinitions for item in state["_active_ctx"].contexts
-    )
-    has_other_system = (
-        registry is pint._DEFAULT_REGISTRY and state.get("_default_system_name", "mks") != "mks"
-    )
-    if (is_redefined or has_other_system) and "pint" in find_dependencies(
+        return ()
+    state = vars(registry := pint.application_registry.get())  # An attribute would initialize a lazy one.
+    contexts = state["_active_ctx"].contexts if "_active_ctx" in state else ()
+    system = state.get("_default_system_name", "mks") if registry is pint._DEFAULT_REGISTRY else "mks"
+    changes = [str(item) for context in contexts for item in context.redefinitions]
+    return tuple(changes if system == "mks" else [*changes, str(system)])
+
+
+def _check_unit_registry(manifest: CodeManifest, setups: Setups) -> None:
+    if describe_unit_registry() != setup_unit_registries.get(setups, ()) and "pint" in find_dependencies(
         manifest.packages, follows_platform=False
     ):
         raise pickle.PicklingError(
             "the program has redefined units or changed default_system in pint's application registry, which "
-            "cannot be sent to the nodes. Make that change only inside the function"
+            "cannot be sent to the nodes. Make that change in a function that you pass to "
+            "client.register_setup"
         )
 
 

@@ -82,8 +82,9 @@ from reorder.user_code.reductions import (
     reduce_standard_object,
     reduce_view,
 )
+from reorder.user_code.setups import get_handle, setup_handles
 from reorder.user_code.substitutes import Substitutes
-from reorder.user_code.task_scope import get_task_scope
+from reorder.user_code.task_scope import refuse_imports
 from reorder.user_code.user_modules import (
     collect_sources,
     find_imported_names,
@@ -271,6 +272,9 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif self._has_unvisited_class(value):
             # The class may refer to value, whose state would then be set twice.
             return code_loading.select_last, (value_type, value)
+        elif id(value) in setup_handles:
+            self._classifier.record_handle()
+            return get_handle, setup_handles[id(value)][0]
         elif value_type in self._copied_classes and (
             (reduction := reduce_with_new_arguments(value)) is not NotImplemented
         ):
@@ -280,11 +284,11 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _reduce_cached_function(self, function: Any) -> tuple[Any, ...]:
         self._classifier.record_cached_function(function.__wrapped__)
         arguments = (function.__wrapped__, function.cache_parameters())
-        entries = select_sent_entries(function) if get_task_scope() is None else []
+        entries = select_sent_entries(function)
         attributes = {
             name: item
             for name, item in vars(function).items()
-            if not name.startswith(("__", "cache_parameters"))
+            if not name.startswith(("__", "cache_parameters", "cache_clear"))
         }
         return create_fillable_cache, arguments, (entries, attributes), None, None, fill_cache
 
@@ -543,6 +547,12 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             for facts in self._copied_functions.values():
                 module_names += list_prefixed_user_modules(facts)
             self._exposed_modules.update({sys.modules[name]: None for name in module_names})
+        if not classifier.names.isdisjoint([*IMPORTING_NAMES, "resolve_name"]) or any(
+            map(classifier.can_unpickle, self._copied_functions.values())
+        ):
+            # As bytes, the names do not count as strings of the function.
+            imported_names = " ".join(sorted(filter(is_user_module, list(sys.modules)))).encode()
+            values[refuse_imports] = PickledCall(refuse_imports, imported_names)
         for function, facts in self._copied_functions.items():
             namespace = function.__globals__
             if (

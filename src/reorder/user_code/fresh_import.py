@@ -23,6 +23,8 @@ from reorder.user_code.package_scope import (
     is_inspected_module,
     list_imported_modules,
 )
+from reorder.user_code.process_state import enter_directory, get_working_directory
+from reorder.user_code.setups import Setups, run_setup
 from reorder.user_code.user_modules import get_package_name
 from reorder.user_code.value_identity import identify_keys, identify_value
 
@@ -57,6 +59,7 @@ class FreshState(NamedTuple):
 class _KeptState(NamedTuple):
     state: FreshState
     first_names: list[str]
+    setups: Setups
     specs: dict[str, object]
     """Of the client's modules. A reload replaces one."""
     variables: list[bytes | None]
@@ -65,11 +68,11 @@ class _KeptState(NamedTuple):
 _kept_states = deque[_KeptState](maxlen=MAX_KEPT_STATES)
 
 
-def find_fresh_state(first_names: list[str], module_names: Collection[str]) -> FreshState:
-    """Return a state that covers module_names. Each executor imports at least first_names."""
+def find_fresh_state(first_names: list[str], module_names: Collection[str], setups: Setups) -> FreshState:
+    """Return a state after setups that covers module_names. Each executor imports at least first_names."""
     for kept in _kept_states:
         if (
-            kept.first_names == first_names
+            (kept.first_names, kept.setups) == (first_names, setups)
             and kept.variables == kept.state.read_variables()
             and all(name in kept.specs and kept.specs[name] is get_module_spec(name) for name in module_names)
         ):
@@ -77,13 +80,13 @@ def find_fresh_state(first_names: list[str], module_names: Collection[str]) -> F
     packages = set(filter(is_inspected_module, map(get_package_name, module_names)))
     imported_names = [name for name in list(sys.modules) if name in module_names]
     other_names = list_imported_modules(filter(is_inspected_module, find_dependencies(packages, False)))
-    state = _import_in_new_process(first_names, imported_names, other_names)
+    state = _import_in_new_process(first_names, imported_names, other_names, setups)
     specs = {name: get_module_spec(name) for name in [*imported_names, *state.modules]}
-    _kept_states.appendleft(_KeptState(state, first_names, specs, state.read_variables()))
+    _kept_states.appendleft(_KeptState(state, first_names, setups, specs, state.read_variables()))
     return state
 
 
-def _import_in_new_process(*arguments: list[str]) -> FreshState:
+def _import_in_new_process(*arguments: object) -> FreshState:
     options = ["-B"] * sys.dont_write_bytecode + ["-O"] * sys.flags.optimize
     # A process that an import starts would keep a pipe open, and a plot's window would block the import.
     with tempfile.TemporaryFile() as output, tempfile.TemporaryFile() as errors:
@@ -143,13 +146,20 @@ class _Describer:
         return len(self.objects) - 1
 
 
-def write_fresh_state(first_names: list[str], imported_names: list[str], other_names: list[str]) -> None:
+def write_fresh_state(
+    first_names: list[str], imported_names: list[str], other_names: list[str], setups: Setups
+) -> None:
     """In the new interpreter: write a FreshState to the standard output, and exit.
 
     It describes imported_names, and those of other_names that get imported with them.
     """
     output = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)
+    present_variables, directory = dict(os.environ), get_working_directory()
+    for setup in setups:
+        run_setup(setup)
+    os.environ.update(present_variables)
+    enter_directory(directory)
     modules, describer, variables = dict[str, Any](), _Describer(), set[bytes]()
 
     class RecordingEnvironment(type(os.environ)):  # type: ignore[misc]

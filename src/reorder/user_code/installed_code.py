@@ -92,13 +92,13 @@ class InstalledCode:
         self._known_names = set(sys.modules)
         self._watches = defaultdict[str, dict[str, _FileWatch]](dict)
         """By file. The submodules of a platform package are under its name, and all else under ""."""
-        self._import_variables: dict[str, dict[bytes, bytes | None]] = {}
+        self._import_variables: dict[str, dict[bytes, bytes | None] | None] = {}
         """By package, the client's variables when a task imported it."""
         self._digest_key: object = None
         self._digest: bytes | None = None
 
-    def record_imports(self, variables: dict[bytes, bytes | None]) -> None:
-        """Call this after each import, with the client's variables that were set during it."""
+    def record_imports(self, variables: dict[bytes, bytes | None] | None) -> None:
+        """Call this after each import, with the client's variables that were set. A setup passes None."""
         for name in sys.modules.keys() - self._known_names:
             package_name = get_package_name(name)
             # Only an installer changes these packages, and it replaces their top-level file too.

@@ -225,6 +225,18 @@ def _apply_changes(name: str, changes: Changes) -> None:
         library.write_options(module, options)
 
 
+@contextmanager
+def restore_sent_options() -> Iterator[None]:
+    """Surround a setup with this. Launches send these options as their differences from the defaults."""
+    before = copy_nested(read_library_options())
+    yield
+    for name, options in read_library_options().items():
+        if not (library := LIBRARIES[name]).is_sent_if_named:
+            original = before[name] if name in before else library.read_defaults(sys.modules[name])
+            changes = find_changes(options, original).items()
+            _apply_changes(name, {path: value for path, value in changes if library.is_sent(path[0])})
+
+
 class LibrarySettings:
     """The options of an executor."""
 
@@ -252,6 +264,10 @@ class LibrarySettings:
             self._take_snapshots(undoing_changes)
             self._search_path = list(sys.path) if has_original_path else self._search_path
             self._apply_pending_changes()
+
+    def accept_setup(self) -> None:
+        self._search_path, self._recursion_limit = list(sys.path), sys.getrecursionlimit()
+        self._take_snapshots({})
 
     def restore_settings(self) -> None:
         self._pending_changes = {}

@@ -5,17 +5,14 @@ pickles the same items, and replaces those that differ. Equal items keep their i
 """
 
 import io
-import os
 import pickle
 import re
 import sys
-import threading
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
-from contextvars import ContextVar
 from functools import cached_property, partial, reduce
 from importlib import import_module
-from types import FunctionType, GeneratorType, ModuleType
+from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import cloudpickle
@@ -26,10 +23,12 @@ from cloudpickle.cloudpickle import (
 )
 from xxhash import xxh3_128_intdigest
 
+from reorder.user_code.cache_entries import fill_cache, select_sent_entries
 from reorder.user_code.captures import check_capturable
 from reorder.user_code.code_facts import analyze_code, get_function_state
 from reorder.user_code.code_loading import create_function, set_function_state
-from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, SCALAR_TYPES
+from reorder.user_code.handles import MAX_DESCRIBED_DEPTH, is_assigned_by_program, list_contents
+from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE
 from reorder.user_code.random_streams import GENERATOR_TYPES, reduce_generator
 from reorder.user_code.reductions import (
     PickledCall,
@@ -38,20 +37,15 @@ from reorder.user_code.reductions import (
     reduce_standard_object,
     register_implementations,
 )
+from reorder.user_code.setups import get_handle, setup_handles
 from reorder.user_code.substitutes import Substitutes
 from reorder.user_code.task_scope import get_task_scope
 from reorder.user_code.user_modules import (
-    INSTALLED_ATTRIBUTE,
-    get_imported_module,
     is_user_code,
-    is_user_module,
 )
 
 MAX_MODULE_STATE_BYTES = 32 << 20
-MAX_DESCRIBED_DEPTH = 3
 _FUNCTION_PARTS = ("__code__", "__defaults__", "__kwdefaults__")
-_PATH_ATTRIBUTES = ("filepath", "filename", "name")
-"""An open file is compared by its path."""
 _WRAPPER_ATTRIBUTES: dict[type, tuple[str, ...]] = {
     CACHED_FUNCTION_TYPE: ("__wrapped__",),
     cached_property: ("func",),
@@ -60,6 +54,7 @@ _WRAPPER_ATTRIBUTES: dict[type, tuple[str, ...]] = {
     staticmethod: ("__func__",),
 }
 _CELL_PREFIX = "<cell>"
+_ENTRIES_NAME = "<entries>"
 _ABSENT = object()
 _RESERVED_ATTRIBUTE = re.compile(r"__\w+__|_[^_]\w*_|_abc_impl|_is_protocol|_is_runtime_protocol")
 """The attributes that the interpreter, enum, abc and typing give a class."""
@@ -99,6 +94,8 @@ class _StatePickler(cloudpickle.Pickler):  # type: ignore[misc]
         check_capturable(value)
         if id(value) in self._locations:
             return get_module_object, self._locations[id(value)]
+        if id(value) in setup_handles:
+            return get_handle, setup_handles[id(value)][0]
         if self._draws_seeds and issubclass(type(value), GENERATOR_TYPES):
             return reduce_generator(value)
         if type(value) is FunctionType and not _should_pickle_by_reference(value):
@@ -141,7 +138,11 @@ def capture_modules(names: Collection[str]) -> dict[str, ModuleState]:
     dump, states = partial(_pickle_state, names, locations, True), {name: ModuleState() for name in names}
     for name in names:
         for path, value in _list_items(sys.modules[name]):
-            states[name][path] = _capture_item(value, dump)
+            item = select_sent_entries(value) if path[-1] == _ENTRIES_NAME else value
+            state = states[name][path] = _capture_item(item, dump)
+            is_opaque = len(path) == 1 and str(state.fingerprint).endswith("[]")
+            if is_opaque and is_assigned_by_program(name, path[0]):
+                states[name][path] = ItemState("It cannot be compared with the value of the source.", None)
             _add_locations(locations, name, path)
     return states
 
@@ -224,9 +225,8 @@ def _restore_item(
     if expected.data is None:
         raise RuntimeError(
             f"{module.__name__}.{'.'.join(path)} differs from the value that its source file gives "
-            f"it, and cannot be pickled in MAX_MODULE_STATE_BYTES={MAX_MODULE_STATE_BYTES}. Pass it "
-            f"as an argument, create it inside the function, or set {INSTALLED_ATTRIBUTE} = True in "
-            "the module to let each executor import its own copy"
+            f"it, or may do so, and cannot be pickled in MAX_MODULE_STATE_BYTES={MAX_MODULE_STATE_BYTES}. "
+            "Assign it in a function that you pass to client.register_setup, or create it inside the function"
         )
     _assign_item(owner, path[-1], pickle.loads(expected.data))
 
@@ -234,6 +234,9 @@ def _restore_item(
 def _assign_item(owner: Any, name: str, value: Any) -> None:
     if name == "registry" and type(owner) is FunctionType and hasattr(owner, "dispatch"):
         register_implementations(owner, value)
+    elif name == _ENTRIES_NAME:
+        if type(owner) is CACHED_FUNCTION_TYPE:  # The file may have been edited.
+            fill_cache(owner, (value, {}))
     else:
         setattr(owner, name, value)
 
@@ -242,38 +245,10 @@ def _capture_item(value: object, dump: Callable[[object], bytes], depth: int = 0
     try:
         data = dump(value)
     except Exception:
-        parts = _list_contents(value) if depth < MAX_DESCRIBED_DEPTH else []
+        parts = list_contents(value) if depth < MAX_DESCRIBED_DEPTH else []
         fingerprints = [_capture_item(part, dump, depth + 1).fingerprint for part in parts]
         return ItemState(f"{type(value).__qualname__}{fingerprints}", None)
     return ItemState(xxh3_128_intdigest(data), data if len(data) <= MAX_MODULE_STATE_BYTES else None)
-
-
-def _list_contents(value: object) -> list[Any]:
-    """Return what the user can have changed inside an object. A library's own fields differ by process."""
-    if isinstance(value, ContextVar):
-        return [value.get(None)]
-    if isinstance(value, GeneratorType):
-        return [
-            value.gi_code.co_qualname,
-            *(item for item in value.gi_code.co_consts if type(item) in SCALAR_TYPES),
-        ]
-    if (sqlite3 := get_imported_module("sqlite3")) and isinstance(value, sqlite3.Connection):
-        with suppress(sqlite3.Error):  # The connection is closed.
-            return [
-                os.fsdecode(path)
-                for *_, path in sqlite3.Cursor(value).execute("PRAGMA database_list")
-                if path
-            ]
-    for name in () if is_user_module(type(value).__module__) else _PATH_ATTRIBUTES:
-        with suppress(Exception):
-            path = getattr(value, name)
-            if isinstance(path := path() if name == "filepath" else path, str) and os.path.isfile(path):
-                return [] if type(value).__module__ == "tempfile" else [os.path.abspath(path)]
-    if isinstance(value, threading.local) or is_user_module(type(value).__module__):
-        value = getattr(value, "__dict__", {})
-    if isinstance(value, dict):
-        return [*value, *value.values()]
-    return list(value) if isinstance(value, list | tuple) else []
 
 
 def _get_member(owner: Any, name: str) -> Any:
@@ -313,6 +288,8 @@ def _list_parts(
     if id(value) in ancestor_ids:
         return
     members = {name: getattr(value, name) for name in _WRAPPER_ATTRIBUTES.get(type(value), ())}
+    if type(value) is CACHED_FUNCTION_TYPE and value.__module__ == module.__name__:
+        yield (*path, _ENTRIES_NAME), value
     if type(value) is FunctionType:
         members = _read_cells(value)
         for name in _FUNCTION_PARTS if value.__globals__ is vars(module) else ():

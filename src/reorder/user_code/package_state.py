@@ -259,6 +259,12 @@ class PackageState:
             self._watch.accept_changes()
             self._watch.take_called_functions()
 
+    def prepare_setup(self) -> None:
+        """Undo everything, so that a setup sees a fresh import and its changes become the new baseline."""
+        self.reset_packages(b"")
+        self._watches.clear()
+        self._watch = None
+
     def assign_for_task(self, pickles: tuple[bytes, bytes]) -> None:
         """pickles is Assignments.per_task. Call this in the task's context."""
         self._is_task_running, self._expectations = True, []

@@ -49,7 +49,7 @@ def _is_called_by_user() -> bool:
     return frame is not None and not is_installed_module(frame.f_globals.get("__name__"))
 
 
-def _assign_variables(variables: dict[bytes, bytes | None]) -> None:
+def assign_variables(variables: dict[bytes, bytes | None]) -> None:
     for name, value in variables.items():
         if value is None:
             os.environb.pop(name, None)
@@ -62,11 +62,11 @@ def _assign_variables(variables: dict[bytes, bytes | None]) -> None:
 @contextmanager
 def override_variables(variables: dict[bytes, bytes | None]) -> Iterator[None]:
     original_variables = {name: os.environb.get(name) for name in variables}
-    _assign_variables(variables)
+    assign_variables(variables)
     try:
         yield
     finally:
-        _assign_variables(original_variables)
+        assign_variables(original_variables)
 
 
 def get_working_directory() -> bytes:
@@ -113,7 +113,7 @@ class ProcessState:
         If the user's code looks for one of unsent_names and this process lacks it, the lookup raises.
         """
         _CheckedEnvironment.unsent_names = unsent_names
-        _assign_variables(variables)
+        assign_variables(variables)
 
     def begin_task(self, assignable_modules: Iterable[str]) -> None:
         """Call this after unpickling the function, which imports the modules that it refers to.

@@ -1,0 +1,62 @@
+"""Client.register_setup. See journal/decisions/setup-functions.md."""
+
+import math
+import secrets
+import sys
+from collections.abc import Callable
+from contextlib import ExitStack
+
+from msgspec import msgpack
+
+from reorder.driver.call_site import escape_surrogates, registered_setups
+from reorder.driver.frontend.item_mapping import map_items
+from reorder.driver.frontend.session import Session
+from reorder.user_code.client_settings import describe_unit_registry, select_variables, setup_unit_registries
+from reorder.user_code.code_pickling import pickle_with_modules
+from reorder.user_code.handles import measure_pickle
+from reorder.user_code.process_state import get_working_directory
+from reorder.user_code.setups import Setup, setup_handles
+from reorder.user_code.user_modules import is_user_module
+
+MAX_SETUP_BYTES = 1 << 20
+"""Every launch that can fail carries the setups."""
+
+
+def register_setup(session: Session, function: Callable[[], object], resources: ExitStack) -> None:
+    """resources is closed with the client."""
+    if not callable(function):
+        raise TypeError(f"function must be callable, not {type(function).__name__}")
+    session.check_open()
+    with session.lock:
+        session.raise_thread_error()
+        session.sync()  # No earlier launch is dispatched again once it has committed.
+        # The executors must start from the globals that the function has before its call.
+        data, manifest = pickle_with_modules(function)
+        label = f"{getattr(function, '__qualname__', type(function).__name__)} ({secrets.token_hex(8)})"
+        variables, directory = select_variables(manifest), get_working_directory()
+        setup = msgpack.encode(Setup(escape_surrogates(label), data, manifest.sources, variables, directory))
+        if len(setup) > MAX_SETUP_BYTES:
+            raise ValueError(
+                f"the setup function captures {len(setup):,} bytes, which exceeds "
+                f"MAX_SETUP_BYTES={MAX_SETUP_BYTES}. Let it load its data from a file"
+            )
+        names = ["__main__", *filter(is_user_module, list(sys.modules))]
+        namespaces = {name: dict(vars(sys.modules[name])) for name in names}
+        function()
+        previous = registered_setups.get(session, ())
+        try:
+            setups = registered_setups[session] = (*previous, setup)
+            registries = map_items(
+                session, "register_setup", describe_unit_registry, range(session.cluster_shape.executor_count)
+            )
+        except BaseException:
+            registered_setups[session] = previous
+            raise
+        setup_unit_registries[setups] = registries[0]
+        resources.callback(setup_unit_registries.pop, setups)
+        for module_name, namespace in namespaces.items():
+            for name, value in list(getattr(sys.modules.get(module_name), "__dict__", {}).items()):
+                is_assigned = value is not namespace.get(name) and not name.startswith("__")
+                if is_assigned and id(value) not in setup_handles and measure_pickle(value) == math.inf:
+                    setup_handles[id(value)] = (label, module_name, name), value
+                    resources.callback(setup_handles.pop, id(value))
