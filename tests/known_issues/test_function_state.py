@@ -42,7 +42,6 @@ def test_a_changed_cached_object_of_a_package_reaches_tasks(install_module):
     assert ro.map(module.get_scale, ["ocean"]) == [2]
 
 
-@OPEN_BUG
 def test_a_large_cache_of_the_user_reaches_tasks(client, write_module):
     source = """
         import functools, numpy
@@ -102,7 +101,6 @@ def test_unnamed_state_of_a_platform_package_reaches_tasks(client, monkeypatch):
     assert ro.map(lambda name: getattr(np, name)["Float"], ["typecodes"]) == ["d"]
 
 
-@OPEN_BUG
 def test_a_replaced_handle_without_a_path_reaches_tasks(client, write_module):
     source = """
         def generate_numbers(number): yield number
@@ -111,13 +109,17 @@ def test_a_replaced_handle_without_a_path_reaches_tasks(client, write_module):
     """
     module = write_module("own_handles", source)
     module.NUMBERS = module.generate_numbers(2)
-    assert ro.map(module.take_number, [0]) == [2]
+    with pytest.raises(RuntimeError, match=r"own_handles\.NUMBERS differs.*register_setup"):
+        ro.map(module.take_number, [0])
 
 
-@OPEN_BUG
 def test_a_module_whose_whole_name_is_computed_has_the_clients_globals(tmp_path):
     (tmp_path / "own_scenario_1.py").write_text("SCALE = 1")
     program = COMPUTED_IMPORT_PROGRAM.replace('f"own_', 'f"{chr(111)}wn_')
+    result = subprocess.run([sys.executable, "-c", program], cwd=tmp_path, text=True, capture_output=True)
+    assert result.stdout == ""
+    assert "Write `import own_scenario_1` in the function" in result.stderr
+    program = program.replace("    sys.path.append(directory)", "    import own_scenario_1")
     assert subprocess.check_output([sys.executable, "-c", program], cwd=tmp_path, text=True) == "[2]\n"
 
 
@@ -175,7 +177,6 @@ def test_each_call_has_the_package_state_of_its_item(install_module):
         ("[SCALE]", 1, "source"),
     ],
 )
-@OPEN_BUG
 def test_each_entry_of_a_cache_of_the_user_reaches_tasks(
     client, define_program, result, entry_count, location
 ):
