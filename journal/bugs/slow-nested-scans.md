@@ -11,5 +11,17 @@
   to 2 s. It was undone: loops of scans that admission refuses in a second then ran for minutes instead
   (`scans_along_two_axes_hang`, `scans_with_roll_take_minutes`). `describe_excess_work` does not count the steps inside a `Graph`, so
   it probably has to change too.
+- **Second attempt, also undone:** The same cells, and `describe_excess_work` counted each step of a `Graph`, in the work and in the
+  distinct elements. Fifteen loops of ten lines ran on two nodes of 2 MB (five programs, three shapes, single runs, loaded, stopped after 25 s):
+
+  | Variant | Finished | Refused | Stopped |
+  | --- | --- | --- | --- |
+  | Unchanged | 5 | 10, within 15 s | 0 |
+  | New cells, counted steps, and a tree above a repetition of 64 | 6 | 6, within 19 s | 3 |
+  | The same without the tree | 6 | 7, within 23 s | 2 |
+
+  The last variant fixes the first of the two tests. But scans along alternating axes then stay below the limit of 1,000 repetitions for
+  more lines, and each line is slower. No bound separates the two kinds. The repetition ends only if an intermediate result can be stored
+  outside the cluster.
 - **Cost:** None.
 - **Test:** `tests/known_issues/test_nested_scans.py` counts the repetitions, in two expected failures.
