@@ -29,7 +29,7 @@ from reorder.driver.frontend.views import decode_views
 from reorder.driver.launch import Register
 from reorder.driver.runahead.controller import RunaheadController
 from reorder.driver.settings import Mode, Settings
-from reorder.files.selections import prepare_publication, publish_values, save_arrays
+from reorder.files.selections import make_arrays_durable, prepare_publication, publish_values
 from reorder.notebook.cleanup import install_cell_cleanup
 from reorder.notebook.progress import ProgressBar
 from reorder.notebook.summaries import render_session
@@ -51,7 +51,6 @@ _VIEW_TYPES: dict[int, Any] = {len(kind._fields): kind for kind in (StridedView,
 
 @list_passed_arrays.register(Array)
 def _describe_array(array: Array) -> list[PassedArray]:
-    """Array.get_expression would set Register.is_accessed, and a search for arrays is not an access."""
     if (value := array.register.value) is None:
         return []
     steps = (step for view in array.views if type(view) is StridedView for row in view.steps for step in row)
@@ -157,16 +156,17 @@ class Client:
     def max_gather_bytes(self, nbytes: int) -> None:
         self.session.max_gather_bytes = nbytes
 
-    def sync(self, durable: bool = False) -> None:
+    def sync(self, durable: bool = False, *, allow_references: bool = False) -> None:
         """Wait until every launch has committed, and raise the error of the earliest one that failed.
 
-        With durable=True, also wait until every live array is on the disks of its holders.
+        With durable=True, also write a snapshot of every live array to the disks, which each later commit
+        advances. An opened variable that does not fit raises, unless allow_references is set.
         """
         self.session.check_open()
         with self.session.lock:
             self.session.raise_thread_error()
             if durable:
-                save_arrays(self.session)
+                make_arrays_durable(self.session, allow_references)
             else:
                 self.session.sync()
 
@@ -194,23 +194,24 @@ class Client:
         if last < 1:
             raise ValueError(f"last={last!r} must be at least 1")
         if not self.session.is_closed:
-            self.sync()
+            self.session.commit()
         events = self.session.inspect_core(lambda core: list(core.timeline))
         # Imported here because matplotlib is slow to import.
         figure: Figure = importlib.import_module("reorder.notebook.timeline").plot_events(events, last)
         return figure
 
-    def publish(self, name: str, array: Any) -> None:
+    def publish(self, name: str, array: Any, *, allow_references: bool = False) -> None:
         """Commit a copy-on-write snapshot, which stays on the cluster after this client closes.
 
-        array is an Array, or a DataArray, Dataset or DataTree of xarray.
+        array is an Array, or a DataArray, Dataset or DataTree of xarray. An opened variable that does not
+        fit raises, or with allow_references is published as a reference to its file.
         """
         if not isinstance(name, str):
             raise TypeError(f"name must be a str, not {type(name).__name__}")
         if isinstance(array, Array):
             with self.session.get_lock():
                 array = prepare_publication(array)
-                publish_values(self.session, name, [(array.get_expression(), array.tiles)])
+                publish_values(self.session, name, [(array.get_expression(), array.tiles)], allow_references)
             return
         pickled, arrays = importlib.import_module("reorder.xarray.publishing").split_object(array)
         header = make_literal(np.frombuffer(pickled, np.uint8))
@@ -218,7 +219,11 @@ class Client:
             arrays = list(map(prepare_publication, arrays))
             values = [(item.get_expression(), item.tiles) for item in arrays]
             publish_values(
-                self.session, name, [(header, make_single_tile(header.shape)), *values], is_object=True
+                self.session,
+                name,
+                [(header, make_single_tile(header.shape)), *values],
+                allow_references,
+                is_object=True,
             )
 
     def get_published(self, name: str) -> Any:
@@ -239,12 +244,13 @@ class Client:
     def recover_arrays(self) -> dict[str, Array]:
         """Take over the committed arrays of earlier clients, keyed by their creating "filename:lineno".
 
-        They are ordinary arrays from then on: one that you do not keep a reference to is freed.
+        They are ordinary arrays from then on: one that you do not keep a reference to is freed. If a restart
+        has lost an array that was not durable, the result also has the earlier values of the snapshot.
         """
         return self.session.recover_arrays()
 
     def close(self) -> None:
-        """Sync and disconnect. Only published arrays and those saved by sync(durable=True) stay."""
+        """Sync and disconnect. Published arrays stay, and after sync(durable=True) all live arrays do."""
         self._close(wait=True, keep_arrays=False)
 
     def _close(self, wait: bool, keep_arrays: bool) -> None:

@@ -284,10 +284,9 @@ class Checker:
         self.check_segment_output()
         self.check_stores(values)
         states = self.get_possible_states()
-        if self.is_closing:
+        if self.is_closing and not self.model.is_durable:
             for state in states:
-                kept_keys = self.model.durable_keys | {key for key in state.digests if isinstance(key, str)}
-                state.digests = {key: state.digests[key] for key in kept_keys}
+                state.digests = {key: value for key, value in state.digests.items() if isinstance(key, str)}
         state = next((state for state in reversed(states) if matches_state(state, values)), None)
         if state is None:
             found = {key: [value.get("digest", value) for value in values[key]] for key in values}
@@ -298,8 +297,8 @@ class Checker:
             )
         lost_keys = {key for key in state.digests if all("lost" in value for value in values.get(key, [{}]))}
         self.report.counts.update(snapshots=bool(state.digests), lost_arrays=len(lost_keys))
-        if self.tolerance == Tolerance.VOLATILE_LOSS:
-            lost_keys &= self.model.durable_keys
+        if self.tolerance == Tolerance.VOLATILE_LOSS and not self.model.is_durable:
+            lost_keys = set()
         if lost_keys and self.tolerance < Tolerance.LOSS:
             raise ViolationError("P4", f"the committed arrays {lost_keys} are lost")
         self.start_segment(

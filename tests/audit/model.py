@@ -27,7 +27,7 @@ class Model:
         self.keys = {}
         self.digests = dict(registers)
         self.has_unknown_noise = False
-        self.durable_keys = set()  # An update keeps an array durable.
+        self.is_durable = False  # After a durable sync, every commit is durable and close() frees nothing.
         self.states = [State(0, dict(self.digests))]  # From the last state that is known to be committed.
         self.observed_lineno = 0  # Only a ClusterError or the driver's death may undo the lines up to it.
 
@@ -50,7 +50,6 @@ class Model:
             self.digests[target] = self.compute_digest(result)
         elif target:
             if statement.is_binding:
-                self.durable_keys.discard(self.keys.get(target))
                 self.digests.pop(self.keys.get(target), None)
                 self.keys[target] = statement.lineno
             self.digests[self.keys[target]] = self.compute_digest(self.namespace[target])
@@ -75,4 +74,4 @@ class Model:
                 self.mark_committed(statement.lineno)
 
     def mark_durable(self):
-        self.durable_keys = set(self.digests)
+        self.is_durable = True

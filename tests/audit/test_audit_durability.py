@@ -1,5 +1,8 @@
 """An array that sync(durable=True) saved must survive a restart, however it was updated since."""
 
+import operator
+import shutil
+
 import numpy as np
 import pytest
 
@@ -63,24 +66,32 @@ def test_lost_array_does_not_block_updates_of_a_durable_one(cluster):
 
 
 @pytest.mark.long
-def test_durable_array_stays_while_its_successor_depends_on_a_file(cluster, tmp_path):
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_durable_sum_outlasts_a_file_that_was_added_to_it(cluster, tmp_path, is_in_place):
     with ro.connect(cluster.address) as client:
         total = upload_ones()
         client.sync(durable=True)
         ro.to_zarr(total, tmp_path / "day")
-        total = total + ro.from_zarr(tmp_path / "day")
+        total = (operator.iadd if is_in_place else operator.add)(total, ro.from_zarr(tmp_path / "day"))
         client.sync()
-        assert [array.max().item() for array in client.recover_arrays().values()] == [1]
+        shutil.rmtree(tmp_path / "day")
+        cluster.restart()
+        assert np.all(np.asarray(total) == 2)
 
 
 @pytest.mark.long
-def test_withheld_array_has_the_write_that_preceded_its_drop(cluster, tmp_path):
-    with ro.connect(cluster.address, commit_interval=600) as client:
-        total = upload_ones()
+def test_unrelated_array_that_exceeds_the_disks_is_reported_and_loses_no_update():
+    with (
+        ro.LocalCluster(2, "256MiB", executors_per_node=1, disk_limit="40MiB") as cluster,
+        ro.connect(cluster, commit_interval=1000) as client,
+    ):
+        state = ro.asarray(np.arange(1 << 20), chunks=1 << 16)
         client.sync(durable=True)
-        ro.to_zarr(total, tmp_path / "day")
-        opened = ro.from_zarr(tmp_path / "day")
-        total += 1
-        total = total + opened
+        state += 1
+        unrelated = ro.map_blocks(np.sin, ro.arange(8 << 20, dtype=float, chunks=1 << 18), dtype=float)
+        with pytest.raises(ro.ClusterMemoryError, match="67,108,864 bytes from"):
+            client.sync()
+        del unrelated
         client.sync()
-        assert [array.max().item() for array in client.recover_arrays().values()] == [2]
+        cluster.restart()
+        assert state.min().item() == 1

@@ -58,7 +58,7 @@ def test_durable_update_needs_space_on_only_as_many_nodes_as_replicas(tmp_path, 
             with nullcontext() if full_count == 1 else pytest.raises(ro.ClusterMemoryError):
                 client.publish("result", (client.get_published("result") + 1).persist())
                 client.sync(durable=True)
-                expected = expected + 1
+            expected = expected + 1  # Nothing is rolled back, and close() makes it durable.
             assert count_draining_nodes(cluster) == (full_count == 1)
             for path in marker_paths:
                 path.unlink()

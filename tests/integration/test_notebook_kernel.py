@@ -285,50 +285,11 @@ def test_autoreload_and_a_breakpoint_in_the_failing_task(connect_kernel, tmp_pat
         "try: reject(saved)\nexcept ValueError: raise RuntimeError",
     ],
 )
-def test_successor_of_an_array_in_the_history_is_saved(connect_kernel, shared_cluster, cell):
+def test_update_of_an_array_in_the_history_is_durable(connect_kernel, shared_cluster, cell):
     kernel = connect_kernel()
     kernel.run_valid_cell("def reject(array): raise ValueError\nsaved = ro.arange(4).persist()")
     kernel.run_valid_cell("client.sync(durable=True)")
     kernel.run_cell(cell)
-    kernel.run_valid_cell("result = saved + 5; client.sync()")
-    assert kernel.run_valid_cell("print(len(client.session.channel.saved_keys)); del result").text == "1\n"
     kernel.run_valid_cell("saved = saved + 10; client.close()")
     with ro.connect(shared_cluster.address) as client:
         assert [10, 11, 12, 13] in [array.compute().tolist() for array in client.recover_arrays().values()]
-
-
-@pytest.mark.parametrize("cell", ["saved = _", "rejected = saved; saved = _; client.sync()"])
-def test_successor_of_an_array_that_returned_from_the_history_is_saved(connect_kernel, shared_cluster, cell):
-    kernel = connect_kernel()
-    kernel.run_valid_cell("saved = ro.arange(4).persist(); client.sync(durable=True); saved")
-    kernel.run_valid_cell(f"saved = saved + 1; client.sync(); {cell}")
-    kernel.run_valid_cell("saved = saved + 10; client.sync()")
-    assert (
-        kernel.run_valid_cell("print(saved.register.key in client.session.channel.saved_keys)").text
-        == "True\n"
-    )
-    kernel.run_valid_cell("client.close()")
-    with ro.connect(shared_cluster.address) as client:
-        assert [10, 11, 12, 13] in [array.compute().tolist() for array in client.recover_arrays().values()]
-
-
-@pytest.mark.parametrize(
-    "cell",
-    [
-        "saved = _; saved = saved + 10",
-        "saved = _; saved = ro.map_blocks(lambda tile: tile + 10, saved, dtype=int)",
-        "saved = _; saved = ro.asarray(saved.compute() + 10)",
-        "saved = _ + 10",
-    ],
-    ids=["ufunc", "function", "upload", "without_variable"],
-)
-def test_array_in_the_history_is_released_again_only_after_a_use(connect_kernel, shared_cluster, cell):
-    kernel = connect_kernel()
-    kernel.run_valid_cell("saved = ro.arange(4).persist(); client.sync(durable=True); saved")
-    kernel.run_valid_cell("saved = saved + 1; client.sync(); rejected = saved; print(rejected.compute())")
-    kernel.run_valid_cell(f"{cell}; client.sync()")
-    kernel.run_valid_cell("result = saved + 100; client.list_arrays(); client.sync(); client.close()")
-    with ro.connect(shared_cluster.address) as client:
-        values = [array.compute().tolist() for array in client.recover_arrays().values()]
-    assert [10, 11, 12, 13] in values
-    assert [110, 111, 112, 113] not in values

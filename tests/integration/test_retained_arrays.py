@@ -78,7 +78,7 @@ def test_fault_lists_recovered_arrays_first(shared_cluster):
 def test_durable_arrays_outlast_variables_that_the_exit_releases(shared_cluster):
     connect_to_empty_cluster(shared_cluster).close()
     subprocess.run([sys.executable, "-c", EXITING_PROGRAM, shared_cluster.address], check=True)
-    assert recover_values(shared_cluster) == [[0, 1, 2, 3], [10, 11, 12, 13]]
+    assert recover_values(shared_cluster) == [[0, 1, 2, 3], [0, 1, 2, 3], [10, 11, 12, 13]]
 
 
 def test_interrupted_with_block_of_a_kernel_keeps_the_arrays(shared_cluster, monkeypatch):

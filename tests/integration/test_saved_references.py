@@ -23,35 +23,45 @@ def cluster():
         yield cluster
 
 
-def list_capacities(error_type):
-    mark = pytest.mark.xfail(strict=True, raises=error_type, reason="no copy fits in the cluster")
-    return [1.2, pytest.param(0.9, marks=mark)]
-
-
-def save_array(client, values, operation):
+def save_array(client, values, operation, **options):
     if operation == "sync":
-        client.sync(durable=True)
+        client.sync(durable=True, **options)
         return values
-    client.publish("values", values)
+    client.publish("values", values, **options)
     return client.get_published("values")
 
 
 @pytest.mark.parametrize("operation", ["sync", "publish"])
-@pytest.mark.parametrize("capacity", list_capacities(ro.SourceChangedError))
-def test_large_saved_variable_outlasts_its_file(cluster, tmp_path, operation, capacity, caplog):
+@pytest.mark.parametrize("capacity", [1.2, 0.9])
+def test_large_saved_variable_outlasts_its_file(cluster, tmp_path, operation, capacity):
     with connect_with_capacity(cluster, capacity) as client:
-        values = save_array(client, open_archive(tmp_path), operation)
-        shutil.rmtree(tmp_path / "archive")
+        values = open_archive(tmp_path)
+        if capacity < 1:
+            with pytest.raises(ro.ClusterMemoryError, match="allow_references=True"):
+                save_array(client, values, operation)
+            assert not client.get_published_names()
+        else:
+            values = save_array(client, values, operation)
+            shutil.rmtree(tmp_path / "archive")
+            np.testing.assert_array_equal(values + 1, VALUES + 1)
         np.testing.assert_array_equal(values.compute(), VALUES)
-        np.testing.assert_array_equal(values + 1, VALUES + 1)
-    assert "stays a reference" not in caplog.text
 
 
 @pytest.mark.parametrize("operation", ["sync", "publish"])
-def test_variable_that_does_not_fit_is_reported(cluster, tmp_path, operation, caplog):
+def test_variable_that_does_not_fit_can_stay_a_reference(cluster, tmp_path, operation):
     with connect_with_capacity(cluster, 0.9) as client:
-        np.testing.assert_array_equal(save_array(client, open_archive(tmp_path), operation), VALUES)
-    assert caplog.text.count("stays a reference") == 1
+        values = save_array(client, open_archive(tmp_path), operation, allow_references=True)
+        np.testing.assert_array_equal(values, VALUES)
+
+
+@pytest.mark.parametrize("operation", ["sync", "publish"])
+def test_variable_of_strings_outlasts_its_file(cluster, tmp_path, operation):
+    names = np.array(["a", "bb", "ccc"], object)
+    xr.Dataset({"name": ("x", names)}).to_zarr(tmp_path / "names", zarr_format=2)
+    with ro.connect(cluster.address) as client:
+        dataset = save_array(client, xr.open_zarr(tmp_path / "names"), operation)
+        shutil.rmtree(tmp_path / "names")
+        assert dataset.name.values.tolist() == names.tolist()
 
 
 def create_corrupt_array(directory, values):
@@ -68,7 +78,7 @@ def test_unreadable_reference_does_not_replace_a_published_value(cluster, tmp_pa
         _other_array = ro.asarray(VALUES)  # The variable fits neither beside nor in place of the old value.
         client.publish("values", ro.asarray(VALUES[:1]))
         with pytest.raises(ro.CorruptSourceError):
-            client.publish("values", ro.from_zarr(tmp_path))
+            client.publish("values", ro.from_zarr(tmp_path), allow_references=True)
         np.testing.assert_array_equal(client.get_published("values").compute(), VALUES[:1])
 
 
@@ -121,7 +131,7 @@ def test_large_variable_can_be_published_again_under_its_name(cluster, tmp_path)
         np.testing.assert_array_equal(client.get_published("values").compute(), VALUES)
 
 
-def test_variable_whose_blocks_cannot_be_replicated_stays_a_reference(tmp_path, caplog):
+def test_variable_whose_blocks_cannot_be_replicated_stays_a_reference(tmp_path):
     zarr.create_array(tmp_path, shape=(3, 7_000_000), chunks=(1, 7_000_000), dtype="f8")[:] = 1
     with (
         ro.LocalCluster(nodes=2, executors_per_node=1, memory_limit="256MiB", disk_limit="32MiB") as cluster,
@@ -130,15 +140,18 @@ def test_variable_whose_blocks_cannot_be_replicated_stays_a_reference(tmp_path, 
         values, counter = ro.from_zarr(tmp_path), ro.asarray(np.zeros(100_000))
         client.sync()
         counter += 1
-        assert save_array(client, values, "publish")[0, 0].item() == counter[0].item() == 1
-    assert caplog.text.count("stays a reference") == 1
+        with pytest.raises(ro.ClusterMemoryError, match="allow_references"):
+            client.publish("values", values)
+        values = save_array(client, values, "publish", allow_references=True)
+        assert values[0, 0].item() == counter[0].item() == 1
 
 
 def test_published_reference_does_not_take_the_storage_of_a_derived_variable(cluster, tmp_path):
     with connect_with_capacity(cluster, 1.5) as client:
         values = open_archive(tmp_path)
         dimensions = [f"axis_{axis}" for axis in range(values.ndim)]
-        client.publish("values", xr.Dataset({"a": (dimensions, values), "b": (dimensions, values + 1)}))
+        dataset = xr.Dataset({"a": (dimensions, values), "b": (dimensions, values + 1)})
+        client.publish("values", dataset, allow_references=True)
         shutil.rmtree(tmp_path / "archive")
         np.testing.assert_array_equal(client.get_published("values").b, VALUES + 1)
 
@@ -147,30 +160,34 @@ def test_reference_does_not_take_the_storage_of_a_derived_array(cluster, tmp_pat
     with connect_with_capacity(cluster, 1.5) as client:
         values = open_archive(tmp_path)
         derived = values + 1
-        client.sync(durable=True)
+        client.sync(durable=True, allow_references=True)
         shutil.rmtree(tmp_path / "archive")
         np.testing.assert_array_equal(derived, VALUES + 1)
 
 
-def test_variable_that_fits_only_in_memory_does_not_fail_a_durable_sync(tmp_path, caplog):
+def test_variable_that_fits_only_in_memory_does_not_fail_a_durable_sync(tmp_path):
     with (
         ro.LocalCluster(nodes=1, executors_per_node=1, memory_limit="64MiB", disk_limit="32MiB") as cluster,
         ro.connect(cluster.address) as client,
     ):
         ro.to_zarr(ro.ones(5 << 20, chunks=1 << 17), tmp_path / "ones")
         values = ro.from_zarr(tmp_path / "ones")
-        client.sync(durable=True)
+        client.sync(durable=True, allow_references=True)
         assert values.sum().item() == 5 << 20
         assert not client.get_faults()
-    assert "stays a reference" in caplog.text
 
 
-@pytest.mark.parametrize("capacity", list_capacities(PermissionError))
+@pytest.mark.parametrize("capacity", [1.2, 0.9])
 def test_assignment_to_a_large_array_of_an_unlisted_store_outlasts_its_client(cluster, tmp_path, capacity):
     with connect_with_capacity(cluster, capacity) as client:
         values = open_archive(tmp_path)
         source = values.get_expression()
         source.source = PrivatePayload(source.source.data, MISSING_SOURCE_PICKLE)
+        if capacity < 1:
+            with pytest.raises(ro.ClusterMemoryError, match="a later client could not open its source"):
+                values[0] = 0
+            np.testing.assert_array_equal(values.compute(), VALUES)
+            return
         values[0] = 0
         client.session.close(keep_arrays=True)
     with ro.connect(cluster.address) as client:

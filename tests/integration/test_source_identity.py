@@ -115,12 +115,12 @@ def test_saved_selection_outlasts_its_file_and_a_variable_that_does_not_fit_does
     dataset.to_zarr(path, zarr_format=2) if engine == "zarr" else dataset.to_netcdf(path, engine=engine)
     opened = xr.open_dataset(path, engine=engine, chunks={"time": 3})
     bytes_stored = client.get_stats()["bytes_stored"]
-    client.publish("whole", opened)
+    client.publish("whole", opened, allow_references=True)
     assert client.get_stats()["bytes_stored"] == bytes_stored
     client.publish("part", opened.isel(time=slice(2)))
     view, indexed = opened.t.data.T[1:, 4:6], opened.t.isel(time=[9, 7])
     for _ in range(2):
-        client.sync(durable=True)
+        client.sync(durable=True, allow_references=True)
     os.rename(path, tmp_path / "b")
     np.testing.assert_array_equal(client.get_published("part").t, values[:2])
     np.testing.assert_array_equal(view.compute(), values.T[1:, 4:6])

@@ -159,6 +159,12 @@ def test_catalog_with_a_binding_of_a_freed_version_opens(monkeypatch):
             array = ro.arange(8.0, chunks=4)
             client.sync(durable=True)
             stale_value = (array.get_expression(), array.tiles)
+            stale_version, is_live = stale_value[0].version, RenameTables.is_live
+            monkeypatch.setattr(
+                RenameTables,
+                "is_live",
+                lambda tables, item: item is not stale_version and is_live(tables, item),
+            )
             with monkeypatch.context() as cut_patch:
                 cut_patch.setattr(client.session.core, "_get_cut_urgency", lambda: 0)
                 array += 1

@@ -1,4 +1,4 @@
-"""close() saves an upload that may have replaced a saved array, even if that fails the last commit."""
+"""Replacements and a later upload fit on disk, although not together with the first snapshot."""
 
 import time
 
@@ -15,7 +15,6 @@ def upload_values(values):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=False, raises=ro.ClusterMemoryError, reason="depends on the background commits")
 def test_close_commits_replacements_that_fit_without_a_later_upload(tmp_path):
     options = {"executors_per_node": 1, "disk_limit": "6MiB", "data_directory": tmp_path}
     with ro.LocalCluster(2, "256MiB", **options) as cluster:

@@ -25,10 +25,11 @@ main()
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each uploaded local may be the last update")
 def test_exit_commits_an_update_beside_locals_that_exceed_the_disks():
     with ro.LocalCluster(2, "256MiB", executors_per_node=1, disk_limit="40MiB") as cluster:
-        subprocess.run([sys.executable, "-c", PROGRAM, cluster.address], check=False)
+        command = [sys.executable, "-c", PROGRAM, cluster.address]
+        process = subprocess.run(command, check=False, capture_output=True, text=True)
+        assert process.returncode == 1 and "could not be made durable" in process.stderr
         with ro.connect(cluster.address) as client:
             arrays = client.recover_arrays().values()
             assert [array.max().item() for array in arrays if array.size == 1 << 20] == [2]

@@ -28,7 +28,6 @@ def test_restart_on_an_older_processor_keeps_a_pinned_level():
     assert driver.view.dispatch_level == high
 
 
-@pytest.mark.xfail(strict=True, raises=ro.DataLostError, reason="a background commit collects no cycles")
 def test_background_commit_saves_the_successor_of_an_array_in_a_reference_cycle():
     run = DurableRun(0)
     with run.connect() as session:
@@ -72,7 +71,6 @@ def test_rolled_back_launch_prints_nothing(capsys):
     assert not capsys.readouterr().out
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the update looks like an unrelated local")
 @pytest.mark.parametrize("is_from_scalar", [False, True])
 def test_exit_saves_a_last_update_or_raises_if_the_disks_are_full(is_from_scalar):
     run = DurableRun(0)

@@ -17,7 +17,6 @@ def shared_cluster():
         yield cluster
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the update looks like a temporary")
 def test_exit_keeps_the_last_update_although_a_later_local_holds_the_old_value():
     def run_program():
         array = run.save_array()
@@ -33,13 +32,10 @@ def test_exit_keeps_the_last_update_although_a_later_local_holds_the_old_value()
         assert (VALUES + 1).tolist() in read_available_values(session.recover_arrays().values())
 
 
-_DELAYED_DROP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Out keeps the old value alive")
-
-
 @pytest.mark.parametrize(
     "cell",
     [
-        pytest.param("saved = saved + 10; saved.compute(); time.sleep(3)", marks=_DELAYED_DROP),
+        "saved = saved + 10; saved.compute(); time.sleep(3)",
         "saved = saved + 1; client.sync(); rejected = saved; saved = _; saved = saved + 10; client.sync()",
     ],
     ids=["background_commit", "undo"],
@@ -49,6 +45,6 @@ def test_successor_of_a_displayed_array_is_saved(connect_kernel, shared_cluster,
     kernel.run_valid_cell("saved = ro.arange(4).persist(); client.sync(durable=True); saved")
     kernel.run_valid_cell(cell)
     # The restart alone depends on timing, because nodes write any block after WRITE_BEHIND_AGE_SECONDS.
-    kernel.run_valid_cell("assert saved.register.key in client.session.channel.saved_keys")
+    kernel.run_valid_cell("assert saved.register.key in client.session.channel.snapshot.keys")
     shared_cluster.restart()
     assert kernel.run_valid_cell("print(saved.compute().tolist())").text == "[10, 11, 12, 13]\n"

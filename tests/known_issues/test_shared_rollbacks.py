@@ -24,7 +24,7 @@ def run():
     with run.connect(commit_interval=1000):
         run.saved = run.save_array()
         run.total = ro.asarray(np.arange(3)).persist()
-        run.fill_disks()
+        run.refuse_commits(run.saved)
         yield run
 
 

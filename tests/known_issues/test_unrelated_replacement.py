@@ -1,4 +1,4 @@
-"""The driver sees no variable names, so it cannot tell `x = y` from `del x`."""
+"""The driver cannot tell `x = y` from `del x`, so after a durable sync close() keeps every live array."""
 
 import numpy as np
 import pytest
@@ -7,7 +7,6 @@ import reorder as ro
 from tests.simulation.test_durable_updates import VALUES, DurableRun, read_available_values
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last line's arrays can replace one")
 def test_close_keeps_a_replacement_from_an_earlier_line():
     run = DurableRun(0)
     with run.connect() as session:
@@ -17,14 +16,13 @@ def test_close_keeps_a_replacement_from_an_earlier_line():
         _array = replacement
         session.close()
     with run.connect() as session:
-        assert read_available_values(session.recover_arrays().values()) == [(VALUES + 1).tolist()]
+        assert read_available_values(session.recover_arrays().values()) == [(VALUES + 1).tolist(), [0, 1, 2]]
 
 
 def upload_values():
     return ro.asarray(VALUES)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last line's arrays can replace one")
 def test_close_keeps_two_replacements_from_a_line_that_calls_a_function():
     run = DurableRun(0)
     with run.connect() as session:
@@ -35,13 +33,13 @@ def test_close_keeps_two_replacements_from_a_line_that_calls_a_function():
         assert (VALUES * 3).tolist() in read_available_values(session.recover_arrays().values())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it would fail the next durable sync")
 def test_close_keeps_a_larger_replacement_that_does_not_fit_on_disk():
     run = DurableRun(0)
     with run.connect() as session:
         _array, other = ro.asarray(VALUES.astype(np.int8)), run.save_array()
         run.fill_disks()
         _array = other * 2
-        session.close()
+        with pytest.raises(ro.ClusterMemoryError, match="nothing was rolled back"):
+            session.close()
     with run.connect() as session:
         assert (VALUES * 2).tolist() in read_available_values(session.recover_arrays().values())

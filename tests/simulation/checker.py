@@ -83,7 +83,9 @@ class CheckedProgram:
         self._last_failure = None
         """The fault of the latest TileError, and all tiles on which its launch fails."""
         self._saved_values = {}
-        """The model values at the last durable sync, by register key."""
+        """The model values at the last sync that was durable, by register key."""
+        self._is_durable = False
+        """A durable sync of this driver has returned, so each of its commits must be durable."""
         self._effect_launch_counts = {}
         """For each step that may have an external effect, the number of launches before it."""
         self._retired_counts = []
@@ -121,7 +123,7 @@ class CheckedProgram:
         if self._session is not None:
             self.statistics += driver_adapter.get_statistics(self._session.backend.core)
             front_end_adapter.abandon_session(self._session)
-        self._session, self._variables, self._last_failure = None, {}, None
+        self._session, self._variables, self._last_failure, self._is_durable = None, {}, None, False
 
     def _connect(self):
         if self._session is not None:
@@ -144,7 +146,7 @@ class CheckedProgram:
     def _recover_arrays(self):
         """P4: the new driver finds a prefix of the program that includes every commit."""
         session, model = self._session, self._model
-        arrays = front_end_adapter.get_recoverable_arrays(session)
+        arrays = self._take_recoverable_arrays()
         contents = dict.fromkeys(arrays)
         for key, array in arrays.items():
             self.cluster.record_progress()
@@ -174,6 +176,21 @@ class CheckedProgram:
         self._record_operands(arrays)
         self._record_other_launches(Step(-1, "read", 0))
         self._trace("recovered", keys)
+
+    def _take_recoverable_arrays(self):
+        """Free the values of an earlier snapshot, which only a loss may bring back."""
+        arrays = None
+        while True:
+            try:
+                if arrays is None:
+                    arrays = self._session.recover_arrays()
+                current_arrays, is_restored = front_end_adapter.remove_restored_arrays(self._session, arrays)
+                if is_restored and self._profile < Profile.CRASHES:
+                    raise Violation(f"a snapshot was restored under profile={self._profile.name}")
+                self.statistics["snapshots_restored"] += is_restored
+                return current_arrays
+            except ro.ClusterError as error:
+                self._check_cluster_error(error)
 
     # Steps
 
@@ -286,6 +303,8 @@ class CheckedProgram:
     def _record_sync(self):
         self._record_observation()
         del self._model.history[:-1]
+        if self._is_durable:
+            self._saved_values = {key: self._model.current.values[key] for key in self._get_live_keys()}
 
     def _run_read(self, step, random):
         if self._variables:
@@ -307,8 +326,8 @@ class CheckedProgram:
     def _run_save(self, step, random):
         self._record_operands(list(self._files.dependencies))
         self._session.sync(durable=True)
+        self._is_durable = self.cluster.snapshot_checker.covers_all_arrays = True
         self._record_sync()
-        self._saved_values = {key: self._model.current.values[key] for key in self._get_live_keys()}
 
     def _run_publish(self, step, random):
         if not self._variables:
@@ -588,7 +607,7 @@ class CheckedProgram:
             except ro.DataLostError as error:
                 self._check_cluster_error(error)
                 is_saved = self._saved_values.get(variable.key) is self._model.current.values[variable.key]
-                if is_saved and self._profile == Profile.CRASHES:
+                if (is_saved or self._is_durable) and self._profile == Profile.CRASHES:
                     raise Violation(f"{variable.key} was lost after a durable sync") from error
                 self._session.backend.sleep(REPAIR_RETRY_SECONDS + 1)
                 if self.cluster.has_every_block():
@@ -603,6 +622,7 @@ class CheckedProgram:
         self._variables.clear()
         for fault in session.faults:
             fault.release()
+        self._take_recoverable_arrays()
         for name in session.get_published_names():
             session.unpublish(name)
         self.cluster.free_dead_nodes()

@@ -9,6 +9,7 @@ from tests.simulation.coordinators import SimulatedCoordinators
 from tests.simulation.network import SimulatedNetwork
 from tests.simulation.processes import SimulatedBackend, SimulatedNode
 from tests.simulation.scheduler import Scheduler
+from tests.simulation.snapshot_checker import SnapshotChecker
 
 PROGRESS_TIMEOUT = 150.0
 """Simulated seconds that one step of the program may take. Every fault ends much sooner."""
@@ -92,6 +93,8 @@ class SimulatedCluster:
     def start_driver(self, settings):
         self.backend = SimulatedBackend(self, f"driver-{next(self._numbers)}", settings)
         driver_adapter.observe_cuts(self.backend.core, self._check_copies)
+        self.snapshot_checker = SnapshotChecker(self.backend.core)
+        driver_adapter.observe_cuts(self.backend.core, self.snapshot_checker.check_cut)
         return self.backend
 
     def record_progress(self):

@@ -45,10 +45,19 @@ def get_batched_loads(session):
     return [item.load for item in session.queue.batch]
 
 
-def get_recoverable_arrays(session):
-    """Return the arrays that an earlier driver left, published or not, by register key."""
-    published = map(ro.Array.from_register, session.registers.published.values())
-    return {get_register_key(array): array for array in (*session.recover_arrays().values(), *published)}
+def remove_restored_arrays(session, arrays):
+    """Return the current arrays, published or not, by register key, and whether there were others.
+
+    arrays is a result of recover_arrays.
+    """
+    suffix = publication.SNAPSHOT_SUFFIX
+    names = [name for name in session.get_published_names() if name.endswith(suffix)]
+    for name in names:
+        session.unpublish(name)
+    current = [array for label, array in arrays.items() if not label.endswith(suffix)]
+    published = [ro.Array.from_register(item) for item in session.registers.published.values() if item.value]
+    is_restored = bool(names) or len(current) < len(arrays)
+    return {get_register_key(array): array for array in (*current, *published)}, is_restored
 
 
 def publish_array(session, name, array):

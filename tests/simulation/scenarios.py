@@ -193,6 +193,11 @@ SCENARIOS = {
     "released_shards": Scenario(
         Profile.SINGLE, ("slow_map", "slow_map", "reduction", "assignment", "copy", "sync"), ("restart_node",)
     ),
+    "stale_snapshots": Scenario(
+        Profile.DESTRUCTIVE,
+        ("save", "map", "assignment", "drop", "sync", "upload", "read", "publish", "unpublish", "copy"),
+        ("fill_disk", "fill_disk", "restart_all_nodes", "lose_power", "kill_driver"),
+    ),
     "durable_updates": Scenario(
         Profile.CRASHES,
         ("save", "map", "map", "assignment", "drop", "sync", "upload", "read"),

@@ -1,4 +1,4 @@
-"""A durable version is removed only once its live successors are on disk, in any form of update."""
+"""Each commit advances the durable snapshot to all live arrays, or leaves it whole and reports that."""
 
 import gc
 from contextlib import contextmanager, nullcontext, suppress
@@ -7,11 +7,10 @@ import numpy as np
 import pytest
 
 import reorder as ro
-from reorder.driver.core.durability import DurabilityTable
-from reorder.driver.core.lineage import Lineage
+from reorder.driver.core.durability import Snapshot
 from reorder.driver.frontend import publication
 from reorder.driver.settings import Settings
-from reorder.protocol.cluster import Binding, Catalog
+from reorder.protocol.cluster import Binding, Catalog, CatalogFullError
 from tests.simulation import front_end_adapter, kernels, membership_adapter
 from tests.simulation.block_stores import NodeDisk
 from tests.simulation.cluster import SimulatedCluster
@@ -57,6 +56,32 @@ class DurableRun:
 
             node.store.persist = persist
 
+    def free_disks(self):
+        for node in self.cluster.nodes.values():
+            del node.store.persist
+
+    def refuse_commits(self, array):
+        """Fail each commit that writes or drops array, which rolls back."""
+        link, key = self.session.backend.core.link, array.register.key
+
+        def request_commit(epoch, cut, original=link.request_commit):
+            if key in cut.bindings:
+                raise CatalogFullError("the catalog is full")
+            original(epoch, cut)
+
+        link.request_commit = request_commit
+
+    def exit_interpreter(self, idle_seconds=0):
+        self.session.backend.sleep(idle_seconds)
+        self.session.postpone_drops()
+        self.session.close()
+
+    def recover_values(self):
+        """Return the values that a new client can read after a power cut."""
+        with self.connect() as session:
+            self.restart_nodes()
+            return read_available_values(session.recover_arrays().values())
+
     def save_array(self):
         array = ro.asarray(VALUES, chunks=(1, 4))
         self.session.sync(durable=True)
@@ -88,360 +113,130 @@ UPDATES = [
     lambda array: (array + array).persist() + array,
     lambda array: ro.map_blocks(kernels.transform_tile, array, step=0, dtype=np.int64),
 ]
+REPLACEMENTS = {
+    "ufunc": lambda module, array: array + 1,
+    "other shape": lambda module, array: array[1:] + 1,
+    "upload": lambda module, array: module.asarray(np.asarray(array)[1:]),
+    "unrelated upload": lambda module, array: module.asarray(np.arange(7)),
+    "constant": lambda module, array: module.zeros_like(array),
+    "scalar in the client": lambda module, array: module.linspace(0, array.max().item(), 5),
+    "histogram": lambda module, array: np.histogram(array, 10)[1],
+    "objects": lambda module, array: array[:2].astype(object),
+}
+parametrize_replacements = pytest.mark.parametrize("replace", REPLACEMENTS.values(), ids=REPLACEMENTS)
 
 
 @pytest.mark.parametrize("seed", mark_long_seeds(range(40), 5))
 def test_old_or_new_value_survives_a_restart(seed):
     run = DurableRun(seed)
     with run.connect(run.random.choice([0, 0.003, 0.5, 1000])) as session:
-        array, candidates = run.save_array(), []
-        unsaved = run.random.choice([lambda: None, lambda: array + 1, lambda: ro.asarray(VALUES + 1)])()
+        array = run.save_array()
+        _other = run.random.choice([lambda: None, lambda: array + 1, lambda: ro.asarray(VALUES + 1)])()
         session.sync()
         if run.random.random() < 0.5:
             run.restart_nodes()
         if run.random.random() < 0.3:
             run.fill_disks()
+        array = UPDATES[seed % len(UPDATES)](array)
+        session.backend.sleep(run.random.choice([0, 0.06, 2]))
         is_confirmed = False
-        try:
-            array = UPDATES[seed % len(UPDATES)](array)
-            session.backend.sleep(run.random.choice([0, 0.06, 2]))
-            if run.random.random() < 0.5:
+        if run.random.random() < 0.5:
+            with suppress(ro.ClusterMemoryError):
                 session.sync()
                 is_confirmed = True
-        except ro.ClusterMemoryError as error:
-            candidates += ro.get_fault(error).arrays.values()
         run.restart_nodes()
-        try:
+        with suppress(ro.DataLostError):
             session.sync()
-        except (ro.DataLostError, ro.ClusterMemoryError) as error:
-            candidates += ro.get_fault(error).arrays.values()
+        candidates = [item for fault in session.faults for item in fault.arrays.values()]
         if is_confirmed:
             np.testing.assert_array_equal(array, VALUES * 3)
         results = read_available_values([array, *candidates, *session.recover_arrays().values()])
         assert VALUES.tolist() in results or (VALUES * 3).tolist() in results
-        del unsaved
 
 
-@pytest.mark.parametrize("is_durable", [False, True])
-def test_rebinding_that_does_not_fit_on_disk_is_rolled_back(is_durable):
-    run = DurableRun(0)
-    with run.connect() as session:
-        array = run.save_array()
-        run.fill_disks()
-        array = array + 1
-        with pytest.raises(ro.ClusterMemoryError) as caught:
-            session.sync(durable=is_durable)
-        run.restart_nodes()
-        assert read_available_values(ro.get_fault(caught.value).arrays.values()) == [VALUES.tolist()]
-
-
-def test_full_disk_refuses_a_drop_only_for_a_successor_and_only_once():
-    run = DurableRun(0)
-    with run.connect() as session:
-        source, unrelated = run.save_array(), run.save_array()
-        run.fill_disks()
-        successor = source + 1
-        del unrelated
-        session.sync()
-        del source
-        with pytest.raises(ro.ClusterMemoryError):
-            session.sync()
-        session.faults[-1].release()
-        session.sync()
-        assert run.count_bindings() == 2
-        del successor
-        session.sync()
-        assert run.count_bindings() == 0
-
-
-@pytest.mark.parametrize("is_constant", [False, True])
-def test_close_keeps_only_the_successors_of_dropped_saved_arrays(is_constant):
-    run = DurableRun(0)
-    with run.connect() as session:
-        rebound = ro.zeros(3, dtype=int) if is_constant else ro.asarray(np.arange(3)) * 0
-        unchanged = run.save_array()
-        derived = unchanged + 1
-        for _ in range(2):
-            rebound = rebound + ro.asarray(np.arange(3))
-        session.close()
-        del derived
-    with run.connect() as session:
-        assert read_available_values(session.recover_arrays().values()) == [VALUES.tolist(), [0, 2, 4]]
-
-
-@pytest.mark.parametrize("case", ["write before", "write after", "empty accumulator"])
-def test_close_keeps_the_successor_of_any_value_of_a_saved_array(case):
-    run = DurableRun(0)
-    with run.connect(commit_interval=1000) as session:
-        array = ro.zeros((0, 4), dtype=int) if case == "empty accumulator" else ro.asarray(VALUES)
-        session.sync(durable=True)
-        if case == "write before":
-            array[:] = ro.asarray(VALUES)
-        result = np.concatenate([array, ro.asarray(VALUES * 2)]) if case == "empty accumulator" else array * 2
-        if case == "write after":
-            array[0] = 0
-            session.sync()
-        array = result
-        session.close()
-    with run.connect() as session:
-        assert read_available_values(session.recover_arrays().values()) == [(VALUES * 2).tolist()]
-
-
-def test_old_value_survives_the_loss_of_an_update_through_the_client():
-    run = DurableRun(0)
-    with run.connect(commit_interval=1000) as session:
-        array = run.save_array()
-        array = ro.asarray(array.compute() + 1).persist()
-        run.restart_nodes()
-        session.sync()
-        assert read_available_values([array, *session.recover_arrays().values()]) == [VALUES.tolist()]
-
-
-@pytest.mark.parametrize("is_lost", [False, True])
-def test_unpublish_removes_the_name_and_keeps_no_derived_array(is_lost):
-    run = DurableRun(0)
-    with run.connect() as session:
-        front_end_adapter.publish_array(session, "batch", ro.asarray(VALUES))
-        session.sync(durable=True)
-        _derived = (front_end_adapter.get_published_array(session, "batch") * 2).persist()
-        if is_lost:
-            run.restart_nodes()
-        session.unpublish("batch")
-        session.close()
-    assert run.count_bindings() == 0
-
-
-def test_durable_binding_without_data_is_ignored():
-    catalog = Catalog(bindings={"array/1": Binding("job.py:1", b"", is_durable=True)})
-    assert not DurabilityTable(catalog, {}).keys
-
-
-@pytest.mark.parametrize("case", ["overwritten", "constant", "through the client"])
-def test_close_keeps_a_successor_whose_value_has_no_ancestor(case):
-    run = DurableRun(0)
-    with run.connect(commit_interval=1000) as session:
-        array = run.save_array()
-        if case == "through the client":
-            array = ro.asarray(0 * array.compute())
-        else:
-            array = array + 1
-            array[:] = 0 if case == "constant" else ro.asarray(0 * VALUES)
-        session.close()
-    with run.connect() as session:
-        assert read_available_values(session.recover_arrays().values()) == [(0 * VALUES).tolist()]
-
-
+@parametrize_replacements
 @pytest.mark.parametrize("commit_interval", [0, 1000])
-@pytest.mark.parametrize("is_read_before_sync", [False, True])
-def test_close_keeps_an_update_through_the_client_that_changes_the_shape(
-    commit_interval, is_read_before_sync
-):
+def test_close_keeps_exactly_the_live_arrays(replace, commit_interval):
     run = DurableRun(0)
     with run.connect(commit_interval) as session:
-        array = ro.asarray(VALUES)
-        values = array.compute() if is_read_before_sync else None
-        session.sync(durable=True)
-        _older = None if is_read_before_sync else ro.arange(7).persist()
-        for _ in range(3):
-            result = ro.asarray(((array + 0).compute() if values is None else values)[1:]) * 2
-            _unrelated, values = ro.arange(5).persist(), None
-            array = result
-        session.close()
-    with run.connect() as session:
-        actual = read_available_values(session.recover_arrays().values())
-        # The length of _unrelated could have come from the read.
-        assert actual == [(8 * VALUES[3:]).tolist(), [0, 1, 2, 3, 4]]
-
-
-@pytest.mark.parametrize(
-    "update",
-    [
-        lambda module, array: np.histogram(array, 10)[1],
-        lambda module, array: module.linspace(0, array.max().item(), 5),
-        lambda module, array: module.asarray(np.asarray(array)[0]),
-    ],
-)
-def test_close_keeps_a_successor_that_is_created_from_values_in_the_client(update):
-    run = DurableRun(0)
-    with run.connect() as session:
         array = run.save_array()
-        array = update(ro, array)
+        array = replace(ro, array)
+        _unrelated, _ = ro.arange(3) + 1, (ro.arange(5) + 1).persist().size
+        gc.collect()
         session.close()
-    with run.connect() as session:
-        assert read_available_values(session.recover_arrays().values()) == [update(np, VALUES).tolist()]
+    assert run.recover_values() == [replace(np, VALUES).tolist(), [1, 2, 3]]
 
 
-@pytest.mark.parametrize("case", ["on the nodes", "read after sync", "read before sync"])
-def test_close_keeps_a_successor_of_a_constant_that_has_another_shape(case):
-    run = DurableRun(0)
-    with run.connect() as session:
-        array = ro.zeros((1, 4), dtype=int)
-        values = array.compute() if case == "read before sync" else None
-        session.sync(durable=True)
-        values = array.compute() if case == "read after sync" else values
-        result = ro.asarray(np.concatenate([array if values is None else values, VALUES]))
-        if case != "read before sync":
-            ro.arange(5).persist()  # The last write before the drop is unrelated.
-        array = result
-        session.close()
-    with run.connect() as session:
-        assert read_available_values(session.recover_arrays().values()) == [[[0] * 4, *VALUES.tolist()]]
-
-
-@pytest.mark.parametrize("is_in_cycle", [False, True])
-def test_close_that_raises_the_error_of_a_task_keeps_the_successor(is_in_cycle):
-    run = DurableRun(0)
-    with run.connect(commit_interval=1000) as session:
-        holder = [run.save_array()]
-        if is_in_cycle:
-            holder.append(holder)
-            gc.collect()  # Only a full collection frees holder from now on.
-        holder = [holder[0] + 1]
-        session.default_mode = "deferred"
-        _discarded = ro.asarray(VALUES)[ro.asarray([99])]
-        with pytest.raises(IndexError):
-            session.close()
-    retained = [VALUES.tolist()] if is_in_cycle else []  # It was alive when the fault arose.
-    with run.connect() as session:
-        assert read_available_values(session.recover_arrays().values()) == [*retained, (VALUES + 1).tolist()]
-
-
+@parametrize_replacements
 @pytest.mark.parametrize("idle_seconds", [0, 0.2, 2])
-@pytest.mark.parametrize("commit_interval", [0.5, 1000])
-def test_exit_keeps_the_last_successor_of_an_uncommitted_drop(commit_interval, idle_seconds):
+def test_exit_ignores_the_drops_after_the_last_call(replace, idle_seconds):
     run = DurableRun(0)
-    with run.connect(commit_interval) as session:
-        array = run.save_array()
-        for _ in range(3):
-            array = array + 1
-            array.sum().item()
+    with run.connect():
+        array, dropped = run.save_array(), ro.arange(9).persist()
+        del dropped
+        array = replace(ro, array)
         del array  # As the return from main() does.
-        session.backend.sleep(idle_seconds)
-        session.postpone_drops()
-        session.close()
-    with run.connect() as session:
-        assert read_available_values(session.recover_arrays().values()) == [(VALUES + 3).tolist()]
+        run.exit_interpreter(idle_seconds)
+    actual = run.recover_values()
+    assert (actual[0], actual[-1]) == (VALUES.tolist(), replace(np, VALUES).tolist())
+    assert list(range(9)) not in actual
 
 
-def test_exit_keeps_a_saved_array_and_a_successor_that_may_be_unrelated():
-    run = DurableRun(0)
-    with run.connect() as session:
-        array = run.save_array()
-        array = ro.asarray(array.compute()[1:])
-        session.postpone_drops()
-        session.close()
-    with run.connect() as session:
-        actual = read_available_values(session.recover_arrays().values())
-        assert actual == [VALUES.tolist(), VALUES[1:].tolist()]
-
-
-@pytest.mark.parametrize("case", ["saved", "saved and computed from it", "saved and uploaded", "new"])
-def test_exit_keeps_a_saved_array_beside_another_of_its_shape(case):
-    run = DurableRun(0)
-    with run.connect() as session:
-        other = ro.asarray(-VALUES)
-        array = run.save_array()
-        array.sum().item()
-        if case == "new":
-            other = other + 1
-        else:
-            other += {"saved": 1, "saved and uploaded": VALUES}.get(case, array)
-        expected = [VALUES.tolist(), other.compute().tolist()]
-        del array
-        session.postpone_drops()
-        session.close()
-    with run.connect() as session:
-        assert sorted(read_available_values(session.recover_arrays().values())) == sorted(expected)
-
-
-def test_close_keeps_a_successor_that_has_python_objects():
-    run = DurableRun(0)
-    with run.connect() as session:
-        array = run.save_array()
-        array = ro.map_blocks(lambda tile: tile.astype(object), array[:2], dtype=object)
-        session.close()
-    with run.connect() as session:
-        assert read_available_values(session.recover_arrays().values()) == [VALUES[:2].tolist()]
-
-
-@pytest.mark.parametrize("is_uploaded", [False, True])
-def test_update_needs_disk_for_a_later_array_only_if_it_was_uploaded(is_uploaded):
-    run = DurableRun(0)
-    with run.connect() as session:
-        array = run.save_array()
-        values = array.compute()
-        _later = ro.asarray(values[1:]) * 2 if is_uploaded else (ro.arange(100) * 3).persist()
-        session.sync()
-        run.fill_disks()
-        array = array[::-1].copy()  # It shares the blocks that are on disk.
-        with pytest.raises(ro.ClusterMemoryError) if is_uploaded else nullcontext():
-            session.sync()
-
-
-def test_exit_searches_the_live_arrays_once_for_all_saved_arrays(monkeypatch):
-    run, find_successors, visit_counts = DurableRun(0), Lineage.find_successors, []
-
-    def count_visits(self, keys, live, **options):
-        visit_counts.append(len(live))
-        return find_successors(self, keys, live, **options)
-
-    with run.connect() as session:
-        arrays = [ro.asarray(np.arange(4) + index) for index in range(100)]
-        session.sync(durable=True)
-        arrays = [array + 1 for array in arrays]
-        monkeypatch.setattr(Lineage, "find_successors", count_visits)
-        session.postpone_drops()
-        session.close()
-    assert 0 < len(visit_counts) < len(arrays)
-
-
-def test_update_through_the_client_that_does_not_fit_on_disk_is_rolled_back():
-    run = DurableRun(0)
-    with run.connect() as session:
-        array = run.save_array()
-        run.fill_disks()
-        array = ro.asarray(array.compute()[1:])
-        with pytest.raises(ro.ClusterMemoryError) as caught:
-            session.sync()
-        run.restart_nodes()
-        assert read_available_values(ro.get_fault(caught.value).arrays.values()) == [VALUES.tolist()]
-
-
-def test_close_keeps_a_successor_that_an_earlier_client_has_committed():
-    run = DurableRun(0)
-    with run.connect() as session:
-        array = run.save_array()
-        array = array + 1
-        session.backend.sleep(2)
-        session.backend.close()
-    with run.connect() as session:
-        array = list(session.recover_arrays().values())[-1]
-        session.close()
-    with run.connect() as session:
-        assert read_available_values(session.recover_arrays().values()) == [(VALUES + 1).tolist()]
-
-
-@pytest.mark.parametrize("restarts", [False, True])
-def test_successor_of_an_array_in_a_reference_cycle_is_kept(restarts):
+@pytest.mark.parametrize("idle_seconds", [0, 2])
+@pytest.mark.parametrize("is_collected_early", [False, True])
+def test_exit_keeps_the_last_update_of_a_saved_array_in_a_cycle(idle_seconds, is_collected_early):
     run = DurableRun(0)
     with run.connect() as session:
         cycle = [run.save_array()]
         cycle.append(cycle)
-        successor = cycle[0] + 1
-        gc.collect()  # Only a full collection frees cycle from now on.
+        array = cycle[0] + 1
+        del array  # As the return from main() does.
+        session.backend.sleep(idle_seconds)
+        if is_collected_early:
+            cycle.clear()
+        session.postpone_drops()
         del cycle
-        if restarts:
-            session.sync()
-            run.restart_nodes()
-            successor.compute()
         session.close()
-    with run.connect() as session:
-        assert read_available_values(session.recover_arrays().values()) == [(VALUES + 1).tolist()]
+    assert (VALUES + 1).tolist() in run.recover_values()
+
+
+@pytest.mark.parametrize("seed", mark_long_seeds(range(30), 5))
+def test_exit_after_an_interrupted_loop_keeps_a_value_of_a_saved_array(seed):
+    run = DurableRun(seed)
+    with run.connect(run.random.choice([0, 0.003, 0.02, 0.5])) as session:
+        array = run.save_array()
+        with suppress(KeyboardInterrupt):
+            for _ in range(run.random.randrange(1, 20)):
+                array = array + 1
+                session.backend.sleep(run.random.choice([0, 0, 0.0005, 0.003, 0.06]))
+                session.backend.is_interrupt_pending = run.random.random() < 0.1
+                run.random.choice([lambda: None, lambda: None, session.sync, session.wait_until_observable])()
+        session.backend.is_interrupt_pending = False
+        if run.random.random() < 0.3:
+            del array
+        session.backend.sleep(run.random.choice([0, 0.001, 0.06]))
+        session.postpone_drops()
+        session.close(wait=False)
+    assert run.recover_values()
+
+
+@pytest.mark.parametrize("is_rebound", [False, True])
+def test_close_that_raises_the_error_of_a_task_keeps_the_update(is_rebound):
+    run = DurableRun(0)
+    with run.connect(commit_interval=1000) as session:
+        array = run.save_array()
+        array = array + 1
+        session.default_mode = "deferred"
+        discarded = array[ro.asarray([99])]
+        array = discarded if is_rebound else array
+        with pytest.raises(IndexError):
+            session.close()
+    assert (VALUES + 1).tolist() in run.recover_values()
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
-@pytest.mark.parametrize("ending", ["close", "exit", "sync and restart", "background commit and restart"])
-def test_successor_of_an_array_that_a_fault_retains_is_kept(ending, is_restored):
+@pytest.mark.parametrize("ending", ["close", "exit", "sync", "background commit"])
+def test_update_of_an_array_that_a_fault_retains_is_durable(ending, is_restored):
     run = DurableRun(0)
     with run.connect() as session:
         array = run.save_array()
@@ -450,121 +245,149 @@ def test_successor_of_an_array_that_a_fault_retains_is_kept(ending, is_restored)
             array = None if is_restored else array
         array = next(iter(session.faults[-1].arrays.values())) if is_restored else array
         array = array + 1
-        if ending == "exit":
-            session.postpone_drops()
-        elif ending == "sync and restart":
-            session.sync()
-        elif ending == "background commit and restart":
-            array.compute()
-            session.backend.sleep(2)
-        if ending.endswith("restart"):
-            run.restart_nodes()
-            assert read_available_values([array]) == [(VALUES + 1).tolist()]
-            assert VALUES.tolist() in read_available_values(session.faults[-1].arrays.values())
-        session.close()
-    with run.connect() as session:
-        actual = read_available_values(session.recover_arrays().values())
-        assert actual == [VALUES.tolist(), (VALUES + 1).tolist()]
+        {"close": session.close, "exit": run.exit_interpreter, "sync": session.sync}.get(
+            ending, lambda: session.backend.sleep(2)
+        )()
+        session.backend.close()
+    assert run.recover_values()[-1] == (VALUES + 1).tolist()
 
 
-def test_successor_of_a_saved_array_whose_drop_is_rolled_back_is_kept():
+@pytest.mark.parametrize("is_durable", [False, True])
+@pytest.mark.parametrize("update", UPDATES[:4])
+def test_update_that_does_not_fit_commits_in_memory_and_raises(update, is_durable):
     run = DurableRun(0)
     with run.connect() as session:
         array = run.save_array()
-        successor = array + 1
-        with pytest.raises(IndexError), ro.deferred():
-            _discarded = ro.asarray(VALUES)[ro.asarray([99])]
-            array = successor
-        session.close()
-    with run.connect() as session:
-        assert (VALUES + 1).tolist() in read_available_values(session.recover_arrays().values())
-
-
-@pytest.mark.parametrize("idle_seconds", [0, 2])
-def test_restored_array_that_the_program_takes_back_needs_no_successor_on_disk(idle_seconds):
-    run = DurableRun(0)
-    with run.connect() as session:
-        array = run.save_array()
-        result = (array + 1).persist()
         run.fill_disks()
-        with pytest.raises(IndexError) as caught, ro.deferred():
-            array = array[ro.asarray([99])]
-        session.backend.sleep(idle_seconds)
-        array = next(iter(ro.get_fault(caught.value).arrays.values()))
+        array = update(array)
+        for _ in range(2):
+            with pytest.raises(ro.ClusterMemoryError, match=r"(?s)nothing was rolled back.*192 bytes from"):
+                session.sync(durable=is_durable)
+        assert not session.faults and not session.recover_arrays()
+        np.testing.assert_array_equal(array, VALUES * 3)
+        run.free_disks()
         session.sync()
-        assert read_available_values([array, result]) == [VALUES.tolist(), (VALUES + 1).tolist()]
-
-
-def test_successor_of_a_retained_array_that_the_cut_in_progress_saves_is_kept():
-    run = DurableRun(0)
-    with run.connect(commit_interval=1000) as session:
-        array = run.save_array()
-        array = array + 1
-        with pytest.raises(IndexError), ro.deferred():
-            _discarded = ro.asarray(VALUES)[ro.asarray([99])]
-        run.cluster.mean_disk_time = 2.0
-        session.start_commit()
-        session.backend.sleep(0.01)
-        array = array + 1
-        session.close()
-    with run.connect() as session:
-        assert (VALUES + 2).tolist() in read_available_values(session.recover_arrays().values())
-
-
-def test_successor_of_a_retained_array_that_does_not_fit_on_disk_raises_once():
-    run = DurableRun(0)
-    with run.connect() as session:
-        array = run.save_array()
-        with pytest.raises(IndexError), ro.deferred():
-            _discarded = ro.asarray(VALUES)[ro.asarray([99])]
-        run.fill_disks()
-        successor = array + 1
-        session.sync()
-        array = successor
-        with pytest.raises(ro.ClusterMemoryError):
-            session.sync()
-        session.sync()
-        session.close()
-    with run.connect() as session:
-        assert VALUES.tolist() in read_available_values(session.recover_arrays().values())
-
-
-def test_added_part_of_a_durable_name_must_fit_on_disk():
-    def publish_arrays(*arrays):
-        values = [(array.get_expression(), array.tiles) for array in arrays]
-        publication.write_values(session, "state", values, is_object=True)
-
-    run = DurableRun(0)
-    with run.connect() as session:
-        array = run.save_array()
-        publish_arrays(array)
-        session.sync(durable=True)
-        run.fill_disks()
-        with pytest.raises(ro.ClusterMemoryError):
-            publish_arrays(array, array + 1)
-            session.sync()
-        assert len(publication.copy_values(session, "state")[0]) == 1
-
-
-def test_drop_of_a_scalar_is_withheld_if_a_large_successor_does_not_fit():
-    run = DurableRun(0)
-    with run.connect() as session:
-        scalar = ro.asarray(VALUES).max()
-        session.sync(durable=True)
-        run.fill_disks()
-        _anomaly = ro.asarray(VALUES) - scalar
-        del scalar
-        session.sync()
-        assert read_available_values(session.recover_arrays().values()) == [VALUES.max()]
-
-
-def test_failed_read_restores_a_durable_array_that_was_assigned_a_lost_value():
-    run = DurableRun(0)
-    with run.connect(commit_interval=1000):
-        array = run.save_array()
-        array[...] = (array + 1).persist()
+        assert (run.count_bindings(), session.channel.stored_bytes) == (1, VALUES.nbytes)
         run.restart_nodes()
-        assert VALUES.tolist() in read_available_values([array] * 3)
+        np.testing.assert_array_equal(array, VALUES * 3)
+
+
+@pytest.mark.parametrize("ending", ["close", "exit", "close after a reported sync"])
+def test_snapshot_that_cannot_advance_stays_whole(ending):
+    run = DurableRun(0)
+    with run.connect() as session:
+        updated, dropped, _unchanged = ro.asarray([1]), ro.asarray([2]), run.save_array()
+        run.fill_disks()
+        updated += 10
+        del dropped
+        _new = ro.asarray([3])
+        with pytest.raises(ro.ClusterMemoryError):
+            {"close": session.close, "exit": run.exit_interpreter}.get(ending, session.sync)()
+        session.close()
+    with run.connect() as session:
+        arrays = session.recover_arrays()
+        assert read_available_values(arrays.values()) == [[11], VALUES.tolist(), [3]]
+        session.close()
+    with run.connect() as session:
+        run.restart_nodes()
+        arrays = session.recover_arrays()
+        restored = [array for label, array in arrays.items() if label.endswith(" (snapshot)")]
+        assert read_available_values(restored) == [[1], [2]]
+        assert read_available_values(arrays.values()) == [VALUES.tolist(), [1], [2]]
+        del arrays
+        session.close()
+    assert run.recover_values() == [[1], [2]]
+
+
+def test_close_raises_again_for_a_later_update():
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        run.fill_disks()
+        for operation in (session.sync, session.close):
+            array += 1
+            with pytest.raises(ro.ClusterMemoryError):
+                operation()
+
+
+def test_temporary_that_does_not_fit_delays_the_snapshot_only_while_it_lives():
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        run.fill_disks()
+        temporary = ro.arange(500).persist()
+        array += temporary.min() + 1
+        np.testing.assert_array_equal(array, VALUES + 1)
+        session.backend.sleep(2)
+        run.free_disks()
+        del temporary
+        session.close()
+    assert run.recover_values() == [(VALUES + 1).tolist()]
+
+
+def test_drop_needs_no_disk_space():
+    run = DurableRun(0)
+    with run.connect() as session:
+        _kept, dropped = run.save_array(), run.save_array()
+        run.fill_disks()
+        del dropped
+        session.sync()
+        assert run.count_bindings() == 1
+
+
+def test_first_durable_sync_that_fails_changes_no_lifetime():
+    run = DurableRun(0)
+    with run.connect() as session:
+        _array = ro.asarray(VALUES)
+        run.fill_disks()
+        with pytest.raises(ro.ClusterMemoryError):
+            session.sync(durable=True)
+        session.sync()
+        session.close()
+    assert run.count_bindings() == 0
+
+
+@pytest.mark.parametrize("is_client_replaced", [False, True])
+@pytest.mark.parametrize("find_loss", [lambda array: array.compute(), lambda array: array.sum().item()])
+def test_snapshot_outlasts_the_drop_of_a_lost_array(find_loss, is_client_replaced):
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        run.fill_disks()
+        array = (array + 1).persist()
+        run.restart_nodes()
+        with pytest.raises(ro.DataLostError):
+            find_loss(array)
+        for fault in session.faults:
+            fault.release()
+        del array
+        gc.collect()
+        with pytest.raises(ro.DataLostError, match="recover_arrays"):
+            session.sync()
+        if not is_client_replaced:
+            (_restored,) = session.recover_arrays().values()
+            session.sync()
+        session.close()
+    assert run.recover_values() == [VALUES.tolist()]
+
+
+@pytest.mark.parametrize("syncs", [True, False])
+def test_smaller_cluster_restores_a_durable_array_that_was_assigned_a_lost_value(syncs):
+    for is_disk_full in (False, True):
+        run = DurableRun(0, node_count=4)
+        with run.connect(commit_interval=1000) as session:
+            array = run.save_array()
+            if is_disk_full:
+                run.fill_disks()
+            array[...] = (array + 1).persist()
+            run.restart_nodes()
+            next(iter(run.cluster.nodes.values())).process.kill()
+            session.backend.sleep(10)
+            if syncs:
+                with pytest.raises(ro.DataLostError) if is_disk_full else nullcontext():
+                    session.sync()
+            actual = read_available_values([array]) + read_available_values(session.recover_arrays().values())
+            assert actual == [(VALUES if is_disk_full else VALUES + 1).tolist()]
 
 
 @pytest.mark.parametrize("has_other_update", [False, True])
@@ -591,76 +414,57 @@ def test_outage_keeps_the_assignment_of_a_saved_value(has_other_update, spare_no
         assert array.sum().item() == VALUES.sum()
 
 
-@pytest.mark.parametrize(
-    "syncs",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the absent member may return"
-            ),
-        ),
-    ],
-)
-def test_smaller_cluster_restores_a_durable_array_that_was_assigned_a_lost_value(syncs):
-    run = DurableRun(0, node_count=4)
-    with run.connect(commit_interval=1000) as session:
-        array = run.save_array()
-        array[...] = (array + 1).persist()
-        run.restart_nodes()
-        next(iter(run.cluster.nodes.values())).process.kill()
-        session.backend.sleep(10)
-        if syncs:
-            with pytest.raises(ro.DataLostError):
-                session.sync()
-        assert VALUES.tolist() in read_available_values([array] * 3)
+def publish_arrays(session, *arrays):
+    session.publish("state", [(array.get_expression(), array.tiles) for array in arrays], is_object=True)
 
 
-def test_failed_task_restores_a_durable_array_that_was_assigned_a_lost_value():
-    run = DurableRun(0)
-    with run.connect(commit_interval=1000):
-        array = run.save_array()
-        array[...] = (array + 1).persist()
-        run.restart_nodes()
-        with pytest.raises(ro.DataLostError):
-            array.sum().item()
-        assert array.sum().item() == VALUES.sum()
+def read_published(session, name):
+    return read_available_values(map(ro.Array.from_register, publication.copy_values(session, name)[0]))
 
 
-@pytest.mark.parametrize("idle_seconds", [0, 0.2, 2])
-def test_exit_keeps_a_change_of_shape_after_an_update(idle_seconds):
+@pytest.mark.parametrize("is_disk_full", [False, True])
+def test_later_client_keeps_a_published_name_durable_and_frees_its_own_arrays(is_disk_full):
     run = DurableRun(0)
     with run.connect() as session:
-        array = run.save_array()
-        array = array + 1
-        array = array[1:] + 1
-        del array  # As the return from main() does.
-        session.backend.sleep(idle_seconds)
-        session.postpone_drops()
+        publish_arrays(session, ro.asarray([1]))
+        session.sync(durable=True)
+        session.close()
+    with run.connect() as session:
+        _own = ro.asarray(VALUES).persist()
+        if is_disk_full:
+            run.fill_disks()
+        with pytest.raises(ro.ClusterMemoryError) if is_disk_full else nullcontext():
+            publish_arrays(session, ro.asarray([2]), ro.asarray([3]))
         session.close()
     with run.connect() as session:
         run.restart_nodes()
-        assert (VALUES[1:] + 2).tolist() in read_available_values(session.recover_arrays().values())
+        assert not session.recover_arrays()
+        assert read_published(session, "state") == ([] if is_disk_full else [[2], [3]])
+        assert not is_disk_full or read_published(session, "state (snapshot)") == [[1]]
+        for name in session.get_published_names():
+            session.unpublish(name)
+        session.close()
+    assert run.count_bindings() == 0
 
 
-def test_durable_update_needs_no_disk_space_for_an_unrelated_array():
+@pytest.mark.parametrize("use", ["ignores", "holds", "updates", "drops"])
+def test_later_client_continues_the_snapshot_if_it_works_with_a_recovered_array(use):
     run = DurableRun(0)
-    with run.connect(commit_interval=1000) as session:
-        array = run.save_array()
-        unrelated = ro.asarray(np.arange(5))
-        array += 1
-        for node in run.cluster.nodes.values():
+    with run.connect() as session:
+        _array = run.save_array()
+        session.close()
+    with run.connect() as session:
+        arrays = [] if use == "ignores" else list(session.recover_arrays().values())
+        arrays = [] if use == "drops" else [array + 1 for array in arrays] if use == "updates" else arrays
+        _own = None if use == "holds" else ro.asarray([7])
+        session.close()
+    expected = {"updates": [(VALUES + 1).tolist(), [7]], "drops": []}.get(use, [VALUES.tolist()])
+    assert run.recover_values() == expected
 
-            def persist(keys, callback, node=node, persist_keys=node.store.persist):
-                if any(key[0] == unrelated.get_expression().version.id for key in keys):
-                    return node._post_callback(callback, "the disk is full")
-                return persist_keys(keys, callback)
 
-            node.store.persist = persist
-        session.sync()
-        run.restart_nodes()
-        np.testing.assert_array_equal(array, VALUES + 1)
+def test_durable_binding_without_data_is_ignored():
+    catalog = Catalog(bindings={"array/1": Binding("job.py:1", b"", is_durable=True)})
+    assert not Snapshot(catalog, {}).keys
 
 
 def test_durable_sync_waits_for_a_replaced_disk():
@@ -688,164 +492,3 @@ def test_copy_of_lost_array_does_not_block_commits():
         with pytest.raises(ro.DataLostError):
             front_end_adapter.publish_array(session, "copy", copy)
         np.testing.assert_array_equal(unrelated, VALUES + 1)
-
-
-@pytest.mark.parametrize("seed", mark_long_seeds(range(30), 5))
-def test_exit_after_an_interrupted_loop_keeps_a_value_of_a_saved_array(seed):
-    run = DurableRun(seed)
-    with run.connect(run.random.choice([0, 0.003, 0.02, 0.5])) as session:
-        array = run.save_array()
-        with suppress(KeyboardInterrupt):
-            for _ in range(run.random.randrange(1, 20)):
-                array = array + 1
-                session.backend.sleep(run.random.choice([0, 0, 0.0005, 0.003, 0.06]))
-                session.backend.is_interrupt_pending = run.random.random() < 0.1
-                run.random.choice([lambda: None, lambda: None, session.sync, session.wait_until_observable])()
-        session.backend.is_interrupt_pending = False
-        if run.random.random() < 0.3:
-            del array
-        session.backend.sleep(run.random.choice([0, 0.001, 0.06]))
-        session.postpone_drops()
-        session.close(wait=False)
-    with run.connect() as session:
-        assert read_available_values(session.recover_arrays().values())
-
-
-def test_exit_keeps_a_saved_accumulator_that_began_as_a_constant():
-    run = DurableRun(0)
-    with run.connect() as session:
-        inputs, total = ro.asarray(VALUES), ro.zeros(VALUES.shape, dtype=int)
-        session.sync(durable=True)
-        total += inputs * 50
-        session.sync(durable=True)
-        _preview = inputs * 2
-        del total
-        session.postpone_drops()
-        session.close()
-    with run.connect() as session:
-        assert (VALUES * 50).tolist() in read_available_values(session.recover_arrays().values())
-
-
-@pytest.mark.parametrize("idle_seconds", [0, 0.2, 2])
-@pytest.mark.parametrize("start", [0, 1])
-def test_exit_keeps_the_last_update_of_a_saved_local(start, idle_seconds):
-    run = DurableRun(0)
-    with run.connect() as session:
-        array = run.save_array()
-        array = array[start:] + 1
-        del array  # As the return from main() does.
-        session.backend.sleep(idle_seconds)
-        session.postpone_drops()
-        session.close()
-    with run.connect() as session:
-        run.restart_nodes()
-        actual = read_available_values(session.recover_arrays().values())
-        assert actual == [VALUES.tolist(), (VALUES[start:] + 1).tolist()]
-
-
-@pytest.mark.parametrize("idle_seconds", [0, 0.2, 2])
-@pytest.mark.parametrize("length", [5, len(VALUES)])
-@pytest.mark.parametrize("is_constant", [False, True])
-def test_exit_keeps_a_last_update_from_a_scalar_in_the_client(is_constant, length, idle_seconds):
-    def create_array(module, value):
-        return module.full(length, value) if is_constant else module.linspace(0, value, length)
-
-    run = DurableRun(0)
-    with run.connect() as session:
-        array = run.save_array()
-        array = create_array(ro, array.max().item())
-        del array  # As the return from main() does.
-        session.backend.sleep(idle_seconds)
-        session.postpone_drops()
-        session.close()
-    with run.connect() as session:
-        run.restart_nodes()
-        actual = read_available_values(session.recover_arrays().values())
-        assert actual == [VALUES.tolist(), create_array(np, VALUES.max()).tolist()]
-
-
-@pytest.mark.parametrize("idle_seconds", [0, 2])
-def test_exit_needs_no_disk_for_a_local_that_was_only_created_after_a_read(idle_seconds):
-    run = DurableRun(0)
-    with run.connect() as session:
-        array = run.save_array()
-        array.compute()
-        run.fill_disks()
-        unrelated = ro.arange(50).persist()
-        del array, unrelated
-        session.backend.sleep(idle_seconds)
-        session.postpone_drops()
-        session.close()
-    assert run.count_bindings() == 1
-    with run.connect() as session:
-        run.restart_nodes()
-        assert read_available_values(session.recover_arrays().values()) == [VALUES.tolist()]
-
-
-@pytest.mark.parametrize("idle_seconds", [0, 2])
-@pytest.mark.parametrize("kind", ["created", "uploaded", "derived"])
-@pytest.mark.parametrize("is_read", [False, True])
-def test_exit_saves_an_update_although_a_later_local_does_not_fit_on_disk(kind, idle_seconds, is_read):
-    run = DurableRun(0)
-    with run.connect() as session:
-        array = run.save_array()
-        array.compute()
-        if kind == "derived":
-            large = (array[..., None] * np.arange(8)).persist()
-        else:
-            large = (ro.arange(200) if kind == "created" else ro.asarray(np.arange(200))).persist()
-        version_ids = {version.id for version in large.register.get_value().versions}
-        for node in run.cluster.nodes.values():
-
-            def persist(keys, callback, node=node, original=node.store.persist):
-                if any(key[0] in version_ids for key in keys):
-                    node._post_callback(callback, "the disk is full")
-                else:
-                    original(keys, callback)
-
-            node.store.persist = persist
-        array = array + 1
-        if is_read:
-            array.compute()
-        del array, large
-        session.backend.sleep(idle_seconds)
-        session.postpone_drops()
-        session.close()
-    with run.connect() as session:
-        run.restart_nodes()
-        assert (VALUES + 1).tolist() in read_available_values(session.recover_arrays().values())
-
-
-def test_exit_frees_a_result_that_was_released_before_the_saved_local():
-    run = DurableRun(0)
-    with run.connect() as session:
-        array = run.save_array()
-        result = (array * 2).persist()
-        del result, array
-        session.postpone_drops()
-        session.close()
-    with run.connect() as session:
-        assert read_available_values(session.recover_arrays().values()) == [VALUES.tolist()]
-
-
-_UNKNOWN_ORDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a collection looks like a del")
-
-
-@pytest.mark.parametrize("idle_seconds", [0, 2])
-@pytest.mark.parametrize("is_collected_early", [False, pytest.param(True, marks=_UNKNOWN_ORDER)])
-def test_exit_keeps_the_last_update_of_a_saved_array_in_a_cycle(idle_seconds, is_collected_early):
-    run = DurableRun(0)
-    with run.connect() as session:
-        cycle = [run.save_array()]
-        cycle.append(cycle)
-        array = cycle[0] + 1
-        del array  # As the return from main() does.
-        session.backend.sleep(idle_seconds)
-        if is_collected_early:
-            cycle.clear()
-        session.postpone_drops()
-        del cycle
-        session.close()
-    with run.connect() as session:
-        run.restart_nodes()
-        assert (VALUES + 1).tolist() in read_available_values(session.recover_arrays().values())

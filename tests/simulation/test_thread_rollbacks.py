@@ -21,7 +21,7 @@ def run():
     with run.connect(commit_interval=1000):
         run.saved = run.save_array()
         run.total = ro.asarray(np.arange(3)).persist()
-        run.fill_disks()
+        run.refuse_commits(run.saved)
         yield run
 
 
@@ -231,7 +231,7 @@ session = connection.__enter__()
 atexit.register(lambda: print(session.close()))
 run.saved = run.save_array()
 run.total = ro.asarray(np.arange(3)).persist()
-run.fill_disks()
+run.refuse_commits(run.saved)
 increment_total(run)
 with pytest.raises(ro.ClusterMemoryError):
     call_in_thread(fail_commit, run)

@@ -10,6 +10,7 @@ from functools import partial
 from typing import TypeVar
 
 from reorder.driver.backend import Backend
+from reorder.driver.core.durability import Snapshot
 from reorder.driver.core.limits import Limits
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.core.requests import SyncLevel, SyncRequest
@@ -187,10 +188,6 @@ class Channel:
         return dict(self._core.tables.committed)
 
     @property
-    def saved_keys(self) -> set[str]:
-        """The committed arrays that outlast their client."""
-        return self._core.tables.saved_keys
-
-    @property
-    def has_withheld_drops(self) -> bool:
-        return bool(self._core.tables.withheld)
+    def snapshot(self) -> Snapshot:
+        """The user's thread may read its flags, inherited_names and superseded, and may set is_active."""
+        return self._core.tables.snapshot

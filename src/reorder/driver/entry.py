@@ -1,6 +1,6 @@
 """One entry of the reorder buffer: a fallible launch, or a batch of safe launches and drops."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from enum import IntEnum
 from typing import Any, NamedTuple
 
@@ -135,10 +135,6 @@ class Entry(Struct, eq=False):
     """Collect the exception of every tile in tile_faults. Such an entry is cancelled, never confirmed."""
     split: Callable[[int], tuple["Entry", "Entry"]] | None = None
     """For a batch: return new entries for the launches before a launch index, and for the others."""
-    launch_steps: Sequence[tuple[Sequence[StageRecord], Sequence[tuple[str, Value | None]]]] = ()
-    """For a batch: the unfused stages and the writes of each launch or drop, in program order."""
-    dropped_values: Mapping[str, Value] | None = None
-    """For a batch: the last value of each array that it updates and then drops. The drop may be withheld."""
     cache_plan: CachePlan | None = None
     """A dispatch either makes it the plan of records and load, or clears it."""
     context: Any = None

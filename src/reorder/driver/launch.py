@@ -75,8 +75,6 @@ class Value(Struct, eq=False, gc=False):
     """Derived from expression, once per occurrence."""
     is_recomputed: bool = False
     """Derived from expression: reading it may run a function again and verify its digests."""
-    release_index: int = 0
-    """If not 0, the program has released this array, which stays. If it is saved, so are its successors."""
 
     def __post_init__(self) -> None:
         self.versions = tuple(get_versions(self.expression))
@@ -95,7 +93,6 @@ class Register:
         "fallback",
         "has_copies",
         "has_untracked_array",
-        "is_accessed",
         "key",
         "release_index",
         "session",
@@ -115,8 +112,6 @@ class Register:
         """It is the fallback of another register, so no lazy copy may write it."""
         self.has_untracked_array = False
         """The array that created it may be alive, and is not in view_references."""
-        self.is_accessed = False
-        """An operation has used the value since Session last committed a release of this register."""
         self.view_references: dict[int, Any] | None = None
         self.release_index = 0
         """The number of launches before the latest death of an array in view_references."""

@@ -1,9 +1,8 @@
-"""Stores the values of files that publish and sync(durable=True) save, so that they outlast the files.
+"""Stores the values of files for publish and sync(durable=True), so that they outlast the files.
 
-A variable or a selection that does not fit stays a reference to its file, and the call logs a warning.
+A variable or a selection that does not fit raises, or with allow_references stays a reference to its file.
 """
 
-import logging
 from collections.abc import Container, Iterator, Sequence
 from contextlib import contextmanager
 from functools import reduce
@@ -11,14 +10,14 @@ from math import prod
 from weakref import WeakKeyDictionary
 
 from reorder.array.core.array import Array
-from reorder.array.core.lowering import create_array
+from reorder.array.core.lowering import create_array, store_expression
 from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.redistribution import store_tiles
 from reorder.array.core.views import apply_view, get_view_tiles, make_region_view, select_region_expression
 from reorder.driver.core.limits import USABLE_STORAGE_FRACTION
 from reorder.driver.frontend import publication
 from reorder.driver.frontend.session import Session
-from reorder.driver.launch import Register
+from reorder.driver.launch import Launch, Register
 from reorder.errors import ClusterMemoryError
 from reorder.files.patching import surround_patch
 from reorder.primitives.expressions import (
@@ -34,7 +33,6 @@ from reorder.primitives.remote import has_missing_source
 from reorder.protocol.grid import Grid, Region, get_region_shape, make_full_region, merge_regions
 from reorder.protocol.version import encode_dtype
 
-_logger = logging.getLogger(__name__)
 _published_copies: WeakKeyDictionary[Session, dict[str, list[tuple[Expression, Expression]]]] = (
     WeakKeyDictionary()
 )
@@ -51,8 +49,11 @@ def _iterate_source_regions(expression: Expression) -> Iterator[Region]:
 
 
 def _reads_file(expression: Expression) -> bool:
-    """Return whether expression reads values from a file that the nodes can store."""
-    return not expression.dtype.hasobject and next(_iterate_source_regions(expression), None) is not None
+    return next(_iterate_source_regions(expression), None) is not None
+
+
+def _store_values(launch: Launch, expression: Expression, tiles: Grid) -> Expression:
+    return (store_expression if expression.dtype.hasobject else store_tiles)(launch, expression, tiles)
 
 
 def _is_selection(expression: Expression) -> bool:
@@ -73,10 +74,10 @@ def prepare_publication(array: Array) -> Array:
     ):
         return array
     with session.begin_launch("publish", wait=True) as launch:
-        return create_array(launch, store_tiles(launch, expression, array.tiles), array.tiles)
+        return create_array(launch, _store_values(launch, expression, array.tiles), array.tiles)
 
 
-def save_arrays(session: Session) -> None:
+def make_arrays_durable(session: Session, allow_references: bool) -> None:
     """Put every live array on disk. Large references come last, because derived arrays have to fit."""
     session.wait_until_observable()
     with session.lock:
@@ -87,14 +88,29 @@ def save_arrays(session: Session) -> None:
             if _reads_file(selection) and MaterializationPolicy(session).can_keep(selection):
                 _store_region(session, "sync", register, region)
         session.sync(durable=True)
-        _store_large_references(session, keys)
+        references = _store_large_references(session, keys)
+        # A reference is published only with allow_references.
+        descriptions = [
+            f"{get_nbytes(_select_region(register, region)):,} bytes from {register.get_value().origin.label}"
+            for register, region in references
+            if register.key not in session.registers.published
+        ]
+    if descriptions and not allow_references:
+        raise ClusterMemoryError(
+            "all other arrays are durable, but these opened variables do not fit on the nodes' disks: "
+            f"{', '.join(descriptions)}. Drop them, or pass allow_references=True and keep their files"
+        )
 
 
 def publish_values(
-    session: Session, name: str, values: Sequence[tuple[Expression, Grid]], is_object: bool = False
+    session: Session,
+    name: str,
+    values: Sequence[tuple[Expression, Grid]],
+    allow_references: bool,
+    is_object: bool = False,
 ) -> None:
     """The arrays among values are results of prepare_publication."""
-    copies = _read_large_references(session, name, values)
+    copies = _read_large_references(session, name, values, allow_references)
     pairs = [
         (values[index][0], copy.get_expression())
         for index, copy in copies.items()
@@ -108,8 +124,6 @@ def publish_values(
     _published_copies.setdefault(session, {}).pop(name, None)
     if pairs:
         _published_copies[session][name] = pairs
-    for register, region in _find_references(session, publication.get_keys(name, len(values))):
-        _log_reference("publish", register, region)
 
 
 @contextmanager
@@ -131,7 +145,7 @@ def _find_published_copy(session: Session, name: str, expression: Expression) ->
 
 
 def _read_large_references(
-    session: Session, name: str, values: Sequence[tuple[Expression, Grid]]
+    session: Session, name: str, values: Sequence[tuple[Expression, Grid]], allow_references: bool
 ) -> dict[int, Array]:
     """Return stored copies by index, so that a read error is raised before the published name changes."""
     derived_indices = [index for index, (item, _) in enumerate(values) if is_derived(item)]
@@ -146,7 +160,7 @@ def _read_large_references(
         with session.begin_launch("publish", wait=True) as launch:
             copies[index] = create_array(launch, launch.evaluate(expression, tiles), tiles)
     if sizes:
-        session.sync()
+        session.commit()
     for index in sorted(sizes, key=sizes.__getitem__):
         expression, tiles = values[index]
         if (stored := _find_published_copy(session, name, expression)) is not None:
@@ -155,13 +169,19 @@ def _read_large_references(
         elif sizes[index] <= (free_bytes := session.get_free_bytes()):
             with _suppress_shortage(session):
                 with session.begin_launch("publish", wait=True) as launch:
-                    copy = create_array(launch, store_tiles(launch, expression, tiles), tiles)
-                session.sync()
+                    copy = create_array(launch, _store_values(launch, expression, tiles), tiles)
+                session.commit()
                 copies[index] = copy
         elif sizes[index] <= free_bytes + publication.count_exclusive_bytes(session, name):
             raise ClusterMemoryError(
                 f"a variable with nbytes={sizes[index]:,} fits only in place of the value that is published "
                 f"as name={name!r}, which a read error would then lose. Call unpublish({name!r}) first"
+            )
+        if index not in copies and not allow_references:
+            raise ClusterMemoryError(
+                f"nothing was published as name={name!r}, because an opened variable with "
+                f"nbytes={sizes[index]:,} does not fit in the cluster. Publish a selection, or pass "
+                "allow_references=True and keep its file"
             )
         is_replacement = name in session.get_published_names()
         if index not in copies and is_replacement and sizes[index] <= session.channel.limits.capacity_bytes:
@@ -172,8 +192,9 @@ def _read_large_references(
     return copies
 
 
-def _store_large_references(session: Session, keys: Container[str]) -> None:
-    """Put each reference that fits on disk. All else has committed, so a failure undoes nothing else."""
+def _store_large_references(session: Session, keys: Container[str]) -> list[tuple[Register, Region]]:
+    """Put each reference that fits on disk, and return the others. All else has committed."""
+    remaining = []
     for register, region in _find_references(session, keys):
         if not _reads_file(selection := _select_region(register, region)):
             continue
@@ -182,22 +203,18 @@ def _store_large_references(session: Session, keys: Container[str]) -> None:
             disk_bytes = USABLE_STORAGE_FRACTION * view.compute_capacity(lambda member: member.disk_bytes)
             free_bytes = min(free_bytes, int(disk_bytes) - session.channel.stored_bytes)
         if get_nbytes(selection) <= free_bytes:
+            reference = register.get_value()
             with _suppress_shortage(session):
                 _store_region(session, "sync", register, region)
                 session.sync(durable=True)
                 continue
-        _log_reference("sync", register, region)
-
-
-def _log_reference(operation: str, register: Register, region: Region) -> None:
-    if _reads_file(selection := _select_region(register, region)):
-        _logger.warning(
-            "%s has not stored the array from %s: its %s bytes do not fit in the cluster. It stays a "
-            "reference, and is lost if its file is changed or removed",
-            operation,
-            register.get_value().origin.label,
-            f"{get_nbytes(selection):,}",
-        )
+            if register.get_value().expression is not reference.expression:
+                # A copy that is only in memory would keep the snapshot from advancing.
+                with session.begin_launch("sync") as launch:
+                    launch.assign(register, reference.expression)
+                session.sync()
+        remaining.append((register, region))
+    return [item for item in remaining if _reads_file(_select_region(*item))]
 
 
 def _find_references(session: Session, keys: Container[str]) -> list[tuple[Register, Region]]:
@@ -241,6 +258,6 @@ def _store_region(session: Session, operation: str, register: Register, region: 
     value = register.get_value()
     with session.begin_launch(operation, wait=True) as launch:
         tiles = get_view_tiles(value.tiles, make_region_view(region))
-        patch = store_tiles(launch, _select_region(register, region), tiles)
+        patch = _store_values(launch, _select_region(register, region), tiles)
         full_region = make_full_region(value.expression.shape)
         launch.assign(register, surround_patch(patch, region, value.expression, full_region))

@@ -49,4 +49,4 @@ class WriteBarrier:
     def commit_launches(self) -> None:
         """Call this before publishing: a replay would read the changed files, or write to staged ones."""
         for session in self._sessions:
-            session.sync()
+            session.commit()

@@ -152,14 +152,13 @@ def test_credentials_of_a_session_reach_the_tasks_and_no_coordinator(url, option
 
 @pytest.mark.long
 def test_published_reference_uses_the_credentials_of_a_later_client(
-    client, cluster, url, options, monkeypatch, caplog
+    client, cluster, url, options, monkeypatch
 ):
     zarr.create_array(url, shape=(1 << 32,), chunks=(1 << 20,), dtype="u1", storage_options=options)[0] = 1
     # An array that fits would be stored, and the later client would not read the bucket.
     with monkeypatch.context() as patch:
         patch.setattr("reorder.files.selections.get_nbytes", lambda *args: 1 << 60)
-        client.publish("archive", ro.from_zarr(url, storage_options=options))
-    assert "It stays a reference" in caplog.text
+        client.publish("archive", ro.from_zarr(url, storage_options=options), allow_references=True)
     client.close()
     monkeypatch.setenv("AWS_ACCESS_KEY_ID", options["key"])
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", options["secret"])

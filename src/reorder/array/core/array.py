@@ -137,7 +137,6 @@ class Array(NDArrayOperatorsMixin):
 
         Any thread can do that, so hold the session's lock until the launch or the read that uses the value.
         """
-        self.register.is_accessed = True
         expression = self.register.get_value().expression
         for view in self.views:
             expression = apply_view(expression, view)
@@ -176,7 +175,6 @@ class Array(NDArrayOperatorsMixin):
         register = shared
         if shared.has_copies or len(aliases) <= len(others):
             with self.session.begin_launch("copy") as launch:
-                shared.is_accessed = True
                 value = shared.get_value()
                 register = launch.create_register(value.expression, value.tiles)
             shared.has_copies, register.fallback = True, shared

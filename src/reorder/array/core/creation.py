@@ -100,7 +100,7 @@ def persist(array: Array) -> Array:
             expression = store_expression(launch, expression, array.tiles)
         result = create_array(launch, expression, array.tiles)
     # Until the commit, recovery would read the files again, also for an array that was stored already.
-    array.session.sync()
+    array.session.commit()
     return result
 
 

@@ -108,7 +108,7 @@ class MaterializationPolicy:
             return True
         # A later client could neither read the source nor apply the assignments to a reopened one.
         if type(expression) is Overlay and has_missing_source(expression):
-            return get_nbytes(expression) <= self._session.get_free_bytes()
+            return True
         return (
             term_count > SOFT_TERM_LIMIT + TERMS_PER_SOURCE * source_count
             or depth > SOFT_DEPTH_LIMIT
@@ -165,6 +165,8 @@ class MaterializationPolicy:
         ]
         file_size, stored_size = max([prod(child.shape) for child in files]), max(stored_sizes, default=0)
         if file_size == stored_size and self.can_keep(function):
+            if self._session.channel.snapshot.is_active:
+                return False  # After `total = total + opened`, the durable sum must not need the file.
             # Otherwise a loop whose sum has been stored once would keep growing around the same file.
             sizes = map(measure_expression, files)
             return all(size.term_count <= MAX_MIXED_TERMS * size.source_count for size in sizes)

@@ -45,7 +45,7 @@ def gather_expression(session: Session, expression: Expression, tiles: Grid) -> 
     """Return the value of expression as a new NumPy array, subject to the gather limit."""
     check_gather_size(session, expression.shape, expression.dtype)
     if expression.dtype.hasobject:
-        session.sync()
+        session.commit()
         values: NDArray[Any] = copy_object_array(np.asarray(evaluate_on_driver(expression)))
         return values
     if 0 in expression.shape or not (

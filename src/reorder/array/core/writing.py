@@ -43,6 +43,7 @@ from reorder.primitives.expressions import (
     has_source,
     make_map,
 )
+from reorder.primitives.remote import has_missing_source
 from reorder.protocol.grid import Grid, Region, decode_chunks
 from reorder.protocol.version import encode_dtype
 
@@ -182,6 +183,11 @@ def write_deferred(launch: Launch, target: Array, value: Expression) -> None:
 
 def _store_assignment(launch: Launch, target: Array, result: Expression, region: Region | None) -> None:
     current = target.register.get_value()
+    if has_missing_source(result):
+        launch.refusal_reason = (
+            "The assignment stores the whole array, because a later client could not open its source. "
+            "Use np.where, assign to a selection that fits, or copy the array to a store with a path or a URL"
+        )
     if target.views or type(result) is not Stored:
         shares_blocks = region is not None and type(current.expression) is Stored
         unstored = None if shares_blocks else keep_unstored(launch, result, current.tiles)

@@ -4,9 +4,9 @@ from collections import Counter
 
 from reorder.driver.core.cut_policy import MIN_LARGE_CUT_BYTES, Backlog, CutPolicy, CutUrgency
 from reorder.driver.core.dispatch import ENCODING_ERRORS, Dispatcher
-from reorder.driver.core.durability import DurablePart
-from reorder.driver.core.requests import SyncRequest
-from reorder.driver.core.tables import PendingCut, RenameTables, make_cut_message
+from reorder.driver.core.durability import SnapshotChange, make_snapshot_error
+from reorder.driver.core.requests import SyncLevel, SyncRequest
+from reorder.driver.core.tables import PendingCut, RenameTables
 from reorder.driver.entry import Entry
 from reorder.errors import ClusterError, ClusterMemoryError, DataLostError
 from reorder.protocol.cluster import CatalogFullError
@@ -16,22 +16,25 @@ from reorder.protocol.version import Version
 
 
 class _Attempt:
-    def __init__(self, cut: PendingCut, backlog: Backlog, urgency: CutUrgency, start_time: float) -> None:
+    def __init__(
+        self,
+        cut: PendingCut,
+        change: SnapshotChange,
+        backlog: Backlog,
+        urgency: CutUrgency,
+        start_time: float,
+    ) -> None:
         self.cut = cut
+        self.change = change
         self.backlog = backlog
         self.urgency = urgency
         self.start_time = start_time
         self.durability_request: SyncRequest | None = None
-        self.live_keys: set[str] = set()
-        """The arrays that durability_request saves."""
-        self.durability_error: ClusterError | None = None
-        """Why the first plan has failed."""
-        self.plans: list[DurablePart] = []
-        """The plan being tried, then the ones that save less, in case a disk is full."""
-        self.is_saving_required = False
-        """The versions of the last plan go first, so that the optional ones cannot take their disk space."""
+        self.snapshot_error: ClusterError | None = None
+        """Why the snapshot does not advance."""
+        self.is_writing_snapshot = False
         self.volatile_versions: list[Version] = []
-        """Not in the plan, and not yet copied."""
+        """They need no space on disk, and are not yet copied."""
         self.sequence = 0
         self.is_proposed = False
         """The coordinators have been asked. Only their answer or a new View tells the outcome."""
@@ -53,10 +56,6 @@ class Committer:
         self._committed_entries: list[Entry] = []
         self.backlog = Backlog()
         """Retired after the cut in progress."""
-
-    @property
-    def has_required_cut(self) -> bool:
-        return self._attempt is not None and self._attempt.urgency == CutUrgency.REQUIRED
 
     @property
     def is_idle(self) -> bool:
@@ -82,16 +81,7 @@ class Committer:
 
     def is_blocked(self, dispatcher: Dispatcher, is_durable: bool) -> bool:
         """Whether the next cut would need copies that too few members exist for."""
-        if dispatcher.can_replicate:
-            return False
-        if is_durable or self._tables.get_unreplicated_versions():
-            return True
-        durability = self._tables.durability
-        if not all(
-            durability.versions.issuperset(v.versions) for v in self._tables.find_required_values().values()
-        ):
-            return True
-        return not dispatcher.can_dispatch and bool(durability.keys and self.backlog.entries)
+        return not dispatcher.can_replicate and (is_durable or bool(self._tables.get_unreplicated_versions()))
 
     def begin_cut(
         self, dispatcher: Dispatcher, urgency: CutUrgency, durability_request: SyncRequest | None, now: float
@@ -101,50 +91,44 @@ class Committer:
         if dispatcher.tree.replicas.open_count:
             # A late fault of an earlier command would hide one of the cut. The copies in flight continue.
             dispatcher.cancel_replication()
-        tables = self._tables
-        if durability_request is not None:
-            tables.durability.lost_versions.clear()
+        tables, snapshot = self._tables, self._tables.snapshot
         cut = tables.begin_cut()
-        attempt = self._attempt = _Attempt(cut, self.backlog, urgency, now)
+        change = snapshot.plan_retention(tables.committed, cut.values)
+        attempt = self._attempt = _Attempt(cut, change, self.backlog, urgency, now)
         attempt.durability_request, self.backlog = durability_request, Backlog(now)
-        attempt.live_keys = set(tables.retired) if durability_request is not None else set()
-        attempt.plans = self._plan_durable_parts(cut, durability_request is not None)
-        tables.durability.begin_part(attempt.plans[0])
-        if len(attempt.plans) > 1 and (versions := attempt.plans[-1].versions):
-            attempt.is_saving_required = True
-            attempt.sequence = dispatcher.replicate_versions(versions, True, urgency == CutUrgency.BACKGROUND)
-        else:
-            self._replicate(attempt, dispatcher)
+        if snapshot.is_blocked(cut.values):
+            self._record_snapshot_error(attempt, True, "an array that was not durable has been lost")
+        elif durability_request is not None or change.is_behind:
+            is_complete = durability_request is not None and durability_request.level == SyncLevel.DURABLE
+            change = snapshot.plan_advance(tables.retired, cut.values, is_complete)
+            if dispatcher.can_replicate or not change.versions:
+                attempt.change = change
+        self._replicate(attempt, dispatcher)
 
-    def _plan_durable_parts(self, cut: PendingCut, is_requested: bool) -> list[DurablePart]:
-        """Return plans for all live arrays, for those that cut writes, and for the required ones alone."""
-        tables, durability = self._tables, self._tables.durability
-        required = cut.required_values
-        if not (is_requested or required) and durability.keys.isdisjoint(cut.values):
-            return [DurablePart([], {})]
-        written = {key: value for key, value in cut.values.items() if value is not None}
-        plans: list[DurablePart] = []
-        for optional in (tables.retired, written, {}):
-            values = {key: value for key, value in optional.items() if not durability.is_lost(value)}
-            plan = durability.plan_part(required | values, written)
-            if not plans or len(plan.versions) < len(plans[-1].versions):
-                plans.append(plan)
-        return plans
+    def _record_snapshot_error(self, attempt: _Attempt, is_lost: bool, detail: str) -> None:
+        keys = self._tables.snapshot.keys.difference(attempt.cut.values)
+        values = [value for key, value in self._tables.retired.items() if key not in keys]
+        attempt.snapshot_error = make_snapshot_error(is_lost, detail, values)
 
     def _replicate(self, attempt: _Attempt, dispatcher: Dispatcher) -> None:
-        """Save the versions of the plan first. The other new versions need no space on disk."""
-        durable_versions = attempt.plans[0].versions
-        saved = set(durable_versions)
-        attempt.volatile_versions = [version for version in attempt.cut.unreplicated if version not in saved]
-        attempt.sequence = 0
-        if durable_versions:
+        versions = attempt.change.versions
+        durable_versions = set(versions)
+        attempt.volatile_versions = [
+            item for item in attempt.cut.unreplicated if item not in durable_versions
+        ]
+        attempt.sequence, attempt.is_writing_snapshot = 0, bool(versions)
+        if versions:
             is_background = attempt.urgency == CutUrgency.BACKGROUND
-            attempt.sequence = dispatcher.replicate_versions(durable_versions, True, is_background)
+            attempt.sequence = dispatcher.replicate_versions(versions, True, is_background)
         elif attempt.volatile_versions:
             self._copy_volatile_versions(attempt, dispatcher)
 
     def _copy_volatile_versions(self, attempt: _Attempt, dispatcher: Dispatcher) -> None:
-        versions, attempt.volatile_versions = attempt.volatile_versions, []
+        versions, attempt.volatile_versions, attempt.is_writing_snapshot = (
+            attempt.volatile_versions,
+            [],
+            False,
+        )
         attempt.sequence = dispatcher.replicate_versions(
             versions, False, attempt.urgency == CutUrgency.BACKGROUND
         )
@@ -185,27 +169,23 @@ class Committer:
         attempt, replicas = self._attempt, dispatcher.tree.replicas
         if attempt is None or attempt.is_proposed or replicas.value < attempt.sequence:
             return None
-        was_saving_required, attempt.is_saving_required = attempt.is_saving_required, False
         if replicas.fault is not None and replicas.fault.key[0] == attempt.sequence:
             return self._handle_fault(attempt, dispatcher, replicas.fault, now)
-        if was_saving_required:
-            self._replicate(attempt, dispatcher)
-            return None
         if attempt.volatile_versions:
             self._copy_volatile_versions(attempt, dispatcher)
             return None
-        durable = attempt.plans[0]
-        if attempt.cut.values or durable.values:
+        cut, change = attempt.cut, attempt.change
+        if cut.values or change.durable_values or change.superseded:
             try:
-                self._link.request_commit(dispatcher.view.epoch, make_cut_message(attempt.cut, durable))
+                self._link.request_commit(dispatcher.view.epoch, self._tables.make_cut_message(cut, change))
             except CatalogFullError as cause:
                 return self._fail_cut(attempt, dispatcher, ClusterMemoryError(str(cause)), now)
             except ENCODING_ERRORS as cause:
                 error = ClusterError(f"the description of an array could not be encoded: {cause!r}")
                 return self._fail_cut(attempt, dispatcher, error, now)
             attempt.is_proposed = True
-            if not durable.versions and not self._has_partial_copies:
-                copied_bytes = sum(version.nbytes for version in attempt.cut.added)
+            if set(cut.added).issuperset(change.versions) and not self._has_partial_copies:
+                copied_bytes = sum(version.nbytes for version in cut.added)
                 self.policy.record_copy(copied_bytes, now - attempt.start_time)
         else:
             self._finish_attempt(attempt)
@@ -214,45 +194,24 @@ class Committer:
     def _handle_fault(
         self, attempt: _Attempt, dispatcher: Dispatcher, fault: TaskFault, now: float
     ) -> ClusterError | None:
-        error_type = DataLostError if fault.kind == FaultKind.DATA_LOST else ClusterMemoryError
-        error = error_type(f"a copy of the data could not be stored ({fault.detail.decode()})")
-        if fault.kind == FaultKind.DATA_LOST:
-            cut, lost_versions = attempt.cut, self._tables.durability.lost_versions
-            versions = {
-                item for item in (*attempt.plans[0].versions, *cut.unreplicated) if item.id == fault.key[2]
-            }
-            if versions := versions.difference(cut.added, lost_versions):
-                self._tables.durability.record_loss(versions, self._tables.committed)
-                self._restart_cut(attempt, dispatcher, error)
-                return None
-        elif not (keys := self._tables.find_oversized_successors(attempt.cut)):
-            # Suspended versions take space, but only a required cut rolls their writes back if it fails.
-            if attempt.urgency == CutUrgency.REQUIRED and self._tables.release_suspended_versions():
-                dispatcher.send_frees(self._tables.versions.take_freed())
-                self._abandon_cut(attempt, dispatcher)
-                return None
-        elif len(attempt.plans) == 1:
-            self._tables.durability.unsaveable_keys.update(keys)
-            self._restart_cut(attempt, dispatcher, error)
+        tables, cut = self._tables, attempt.cut
+        is_lost, detail = fault.kind == FaultKind.DATA_LOST, fault.detail.decode()
+        if is_lost:
+            tables.snapshot.record_loss(tables.committed)
+        if attempt.is_writing_snapshot:
+            attempt.change = tables.snapshot.plan_retention(tables.committed, cut.values)
+            self._record_snapshot_error(attempt, is_lost, detail)
+            self._has_partial_copies = True
+            self._replicate(attempt, dispatcher)
+            return self.advance(dispatcher, now)
+        lost_versions = {item for item in cut.unreplicated if is_lost and item.id == fault.key[2]}
+        if lost_versions := lost_versions.difference(cut.added, tables.lost_versions):
+            tables.lost_versions |= lost_versions  # The next cut is planned without them.
+            self._abandon_cut(attempt, dispatcher)
             return None
-        if len(attempt.plans) == 1:
-            return self._fail_cut(attempt, dispatcher, error, now)
-        del attempt.plans[0]
-        attempt.durability_error = attempt.durability_error or error
-        self._replicate(attempt, dispatcher)
-        return self.advance(dispatcher, now)
-
-    def _restart_cut(self, attempt: _Attempt, dispatcher: Dispatcher, error: ClusterError) -> None:
-        """The next cut is planned without the arrays that have caused error."""
-        if attempt.durability_request is not None:
-            attempt.durability_request.finish(error)
-        self._abandon_cut(attempt, dispatcher)
-
-    def record_unsaveable_values(self) -> None:
-        """The disks are full. The committed arrays of the cut stay, and must not fail the next cut too."""
-        assert self._attempt is not None
-        keys = self._attempt.plans[-1].values.keys() - self._attempt.cut.values.keys()
-        self._tables.durability.unsaveable_keys.update(keys)
+        error_type = DataLostError if is_lost else ClusterMemoryError
+        error = error_type(f"a copy of the data could not be stored ({detail})")
+        return self._fail_cut(attempt, dispatcher, error, now)
 
     def _fail_cut(
         self, attempt: _Attempt, dispatcher: Dispatcher, error: ClusterError, now: float
@@ -272,11 +231,11 @@ class Committer:
 
     def _finish_attempt(self, attempt: _Attempt) -> None:
         self._attempt, self._has_partial_copies = None, False
-        self._tables.commit_cut(attempt.cut, attempt.plans[0])
-        if attempt.durability_request is not None:
-            if attempt.durability_error is None:
-                self._tables.saved_keys = attempt.cut.saved_keys | attempt.live_keys
-            attempt.durability_request.finish(attempt.durability_error)
+        self._tables.commit_cut(attempt.cut, attempt.change)
+        if (request := attempt.durability_request) is not None:
+            if request.level == SyncLevel.DURABLE and attempt.snapshot_error is None:
+                self._tables.snapshot.is_active = True
+            request.finish(attempt.snapshot_error)
         self._tables.reduced_versions.forget_entries(attempt.backlog.entries)
         self._committed_entries += attempt.backlog.entries
 

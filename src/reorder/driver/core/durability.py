@@ -1,100 +1,147 @@
-"""Which arrays are on disk, and which others must get there before a durable array may be removed."""
+"""The durable snapshot: the latest commit whose arrays are all on disk.
+
+See journal/decisions/durable-snapshot.md. While the snapshot equals the committed table, it is only the flag
+Binding.is_durable. When a cut cannot advance it, each value that the cut replaces or drops stays in the
+catalog under SNAPSHOT_PREFIX.
+"""
 
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
-from reorder.driver.core.lineage import Lineage
+from reorder.driver.core.descriptions import PAYLOAD_KEY_PREFIX
 from reorder.driver.launch import PART_SEPARATOR, PUBLISHED_PREFIX, Value
-from reorder.primitives.expressions import has_source
+from reorder.errors import ClusterError, ClusterMemoryError, DataLostError
+from reorder.primitives.expressions import get_nbytes
 from reorder.protocol.cluster import Catalog
 from reorder.protocol.version import Version
 
+SNAPSHOT_PREFIX = "snapshot/"
+PIN_KEY = PAYLOAD_KEY_PREFIX + "snapshot-pin"
+"""Of the binding that tells a later client that Snapshot.is_pinned. Its prefix marks it as no array."""
+DESCRIBED_ARRAY_COUNT = 3
 
-class DurablePart(NamedTuple):
-    """What a cut puts on disk."""
 
+class SnapshotChange(NamedTuple):
+    """What a cut does to the snapshot."""
+
+    is_behind: bool
+    """The snapshot should advance with the cut, and does not."""
     versions: list[Version]
-    values: dict[str, Value]
-    """The arrays that are then wholly on disk, and were not durable with this value before."""
+    """They must be on disk before the cut commits."""
+    durable_values: dict[str, Value]
+    """The arrays that are then in the snapshot, and were not with this value before."""
+    superseded: dict[str, Value | None]
+    """The changes of Snapshot.superseded."""
 
 
-class DurabilityTable:
+def _get_name(key: str) -> str:
+    """All parts of a published object have one name."""
+    return key.removeprefix(SNAPSHOT_PREFIX).partition(PART_SEPARATOR)[0]
+
+
+class Snapshot:
     def __init__(self, catalog: Catalog, values: Mapping[str, Value]) -> None:
-        self.keys = {key for key in values if catalog.bindings[key].is_durable}
-        self.versions = {catalog.versions[version_id] for version_id in catalog.durable_versions}
+        self.superseded = {key: value for key, value in values.items() if key.startswith(SNAPSHOT_PREFIX)}
+        """The values of the snapshot that later commits have replaced or dropped."""
+        self.keys = {key for key in values if catalog.bindings[key].is_durable} - self.superseded.keys()
+        """The committed arrays that have their value of the snapshot."""
+        self.is_active = False
+        """The snapshot covers every array of this client. Otherwise it covers only inherited_names."""
+        has_only_names = all(key.startswith(PUBLISHED_PREFIX) for key in self.keys) and not self.superseded
+        self.inherited_names = frozenset(map(_get_name, self.keys if has_only_names else values))
+        self.is_behind = bool(self.superseded)
+        self.is_pinned = PIN_KEY in catalog.bindings
+        """A value that is not durable was lost, so superseded stays until the program has recovered it."""
+        self._is_loss_handled = False
+        """The program has recovered superseded in this epoch, and may still hold the lost arrays."""
+        self._versions = {catalog.versions[version_id] for version_id in catalog.durable_versions}
         self._confirmed_versions: set[Version] = set()
         """On the disk of every holder of this epoch."""
-        self.lost_versions: set[Version] = set()
-        """Committed versions of which a cut of this epoch has found no copy."""
-        self._lost_keys: set[str] = set()
-        """Found lost in any epoch. They do not succeed the arrays that have become durable since."""
-        self.unsaveable_keys: set[str] = set()
-        """Arrays that do not fit on disk, and for which a drop is withheld instead of refused."""
-        self.lineage = Lineage()
-        self.begin_part(DurablePart([], {key: value for key, value in values.items() if key in self.keys}))
-        # The catalog has no lineage, and an earlier client may have died between `x = f(x)` and its drop.
-        for key, value in values.items():
-            if not (key in self.keys or key.startswith(PUBLISHED_PREFIX) or has_source(value.expression)):
-                self.lineage.record_write(key, value, self.keys)
 
     def forget_holders(self) -> None:
         self._confirmed_versions.clear()
-        self.lost_versions.clear()
-
-    def begin_part(self, part: DurablePart) -> None:
-        """Launches that retire during the cut can already replace its arrays."""
-        self.lineage.root_keys = self.keys.union(part.values)
-        for key, value in part.values.items():
-            self.lineage.record_write(key, value)
-
-    def record_loss(self, versions: set[Version], committed: Mapping[str, Value]) -> None:
-        """An update through the client is not traced, so a lost array succeeds durable ones of its shape."""
-        self.lost_versions.update(versions)
-        for key, value in committed.items():
-            if key.startswith(PUBLISHED_PREFIX) or key in self.keys or key in self._lost_keys:
-                continue
-            if not versions.isdisjoint(value.versions):
-                self._lost_keys.add(key)
-                roots = [
-                    item for item in self.keys if committed[item].expression.shape == value.expression.shape
-                ]
-                self.lineage.record_write(key, value, roots)
+        self._is_loss_handled = False
 
     def forget_version(self, version: Version) -> None:
-        self.lineage.forget_version(version)
-        for versions in (self.versions, self._confirmed_versions, self.lost_versions):
-            versions.discard(version)
+        self._versions.discard(version)
+        self._confirmed_versions.discard(version)
 
-    def is_durable_key(self, key: str) -> bool:
-        """Return whether a write to key must be saved, as must each new part of a durable published name."""
-        return key in self.keys or key.partition(PART_SEPARATOR)[0] in self.keys
+    def get_superseded_versions(self) -> set[Version]:
+        return {version for value in self.superseded.values() for version in value.versions}
 
-    def is_confirmed(self, value: Value) -> bool:
-        return self._confirmed_versions.issuperset(value.versions)
+    def select_pending_values(self, table: Mapping[str, Value]) -> dict[str, Value]:
+        """Return the arrays of table that the snapshot covers and lacks."""
+        return {key: value for key, value in table.items() if key not in self.keys and self._covers(key)}
 
-    def is_lost(self, value: Value) -> bool:
-        return not self.lost_versions.isdisjoint(value.versions)
+    def _covers(self, key: str) -> bool:
+        return self.is_active or _get_name(key) in self.inherited_names
 
-    def plan_part(self, values: Mapping[str, Value], written: Mapping[str, Value]) -> DurablePart:
-        """Return what makes values durable in a cut that writes written."""
+    def record_loss(self, committed: Mapping[str, Value]) -> None:
+        """A committed block is missing. It may belong to an array that has replaced one of the snapshot."""
+        if not self._is_loss_handled and (self.superseded or self.select_pending_values(committed)):
+            self.is_pinned = True
+
+    def unpin(self) -> None:
+        """Call this once the program has committed its own references to the values of superseded."""
+        self.is_pinned, self._is_loss_handled = False, True
+
+    def is_blocked(self, changed_keys: Iterable[str]) -> bool:
+        """Return whether an advance would free values that is_pinned protects."""
+        return self.is_pinned and (bool(self.superseded) or not self.keys.isdisjoint(changed_keys))
+
+    def should_advance(self, changed_keys: Iterable[str]) -> bool:
+        return self.is_active or self.is_behind or not self.keys.isdisjoint(changed_keys)
+
+    def plan_advance(
+        self, retired: Mapping[str, Value], changes: Mapping[str, Value | None], is_complete: bool
+    ) -> SnapshotChange:
+        """With is_complete, cover every array, and confirm the blocks that a repair may still be writing."""
+        values = {
+            key: value
+            for key, value in retired.items()
+            if (key in changes or key not in self.keys) and (is_complete or self._covers(key))
+        }
+        known_versions = self._confirmed_versions if is_complete else self._versions
         versions = dict.fromkeys(
             version
-            for value in values.values()
+            for value in (retired if is_complete else values).values()
             for version in value.versions
-            if version not in self._confirmed_versions
-            and not (version in self.lost_versions and version in self.versions)
+            if version not in known_versions
         )
-        changed = {key: value for key, value in values.items() if key in written or key not in self.keys}
-        return DurablePart(list(versions), changed)
+        return SnapshotChange(False, list(versions), values, dict.fromkeys(self.superseded))
 
-    def commit_part(self, part: DurablePart, changed_keys: Iterable[str]) -> None:
-        """part has every durable key that the cut writes, so the others of changed_keys are not durable."""
-        for key in changed_keys:
-            self.keys.discard(key)
-            self.unsaveable_keys.discard(key)
-            self._lost_keys.discard(key)
-        self.keys.update(part.values)
-        self.unsaveable_keys.difference_update(part.values)
-        self.versions.update(part.versions)
-        self._confirmed_versions.update(part.versions)
-        self.lineage.root_keys = set(self.keys)
+    def plan_retention(self, committed: Mapping[str, Value], changed_keys: Iterable[str]) -> SnapshotChange:
+        """Return the change of a cut that commits in memory only."""
+        keys = [key for key in changed_keys if key in self.keys]
+        return SnapshotChange(
+            self.should_advance(keys), [], {}, {SNAPSHOT_PREFIX + key: committed[key] for key in keys}
+        )
+
+    def commit_change(self, change: SnapshotChange, changed_keys: Iterable[str]) -> None:
+        self.keys.difference_update(changed_keys)
+        self.keys.update(change.durable_values)
+        self.superseded = {
+            key: value for key, value in (self.superseded | change.superseded).items() if value is not None
+        }
+        self.is_behind = change.is_behind
+        self.is_pinned &= change.is_behind
+        self._versions.update(change.versions)
+        self._confirmed_versions.update(change.versions)
+
+
+def make_snapshot_error(is_lost: bool, detail: str, pending_values: Iterable[Value]) -> ClusterError:
+    """Return the error of a commit that has not advanced the snapshot."""
+    sizes = sorted(
+        ((get_nbytes(item.expression), item.origin.label) for item in pending_values), reverse=True
+    )
+    lines = "".join(f"\n  {nbytes:,} bytes from {label}" for nbytes, label in sizes[:DESCRIBED_ARRAY_COUNT])
+    remedy = (
+        "client.recover_arrays() returns the values of that snapshot. Drop or unpublish the lost arrays"
+        if is_lost
+        else "Drop arrays or add disk space, because a changed array needs it for both values"
+    )
+    return (DataLostError if is_lost else ClusterMemoryError)(
+        f"the live arrays could not be made durable ({detail}). They are committed in memory and nothing was "
+        f"rolled back, but only the previous durable snapshot, if any, survives a restart. {remedy}"
+        + (lines and f". The largest arrays that are not durable are:{lines}")
+    )

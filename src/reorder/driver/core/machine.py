@@ -158,7 +158,7 @@ class DriverCore:
                 entry.abort_cause = None
 
     def add_request(self, request: SyncRequest) -> None:
-        includes_drops = request.level in (SyncLevel.COMMITTED, SyncLevel.DURABLE)
+        includes_drops = request.level in (SyncLevel.COMMITTED, SyncLevel.SNAPSHOT, SyncLevel.DURABLE)
         request.position = self._last_position if includes_drops else self._last_launch_position
         if self.failure is None:
             self.window.undo_open_chain()
@@ -294,8 +294,7 @@ class DriverCore:
         if reader.lost_block is not None and recovery.has_data_loss_timed_out:
             message = f"no member holds block {reader.lost_block} of the array; retry when a holder returns"
             self._requests.fail_reads(DataLostError(message))
-            if self._needs_restoring_cut():
-                self.add_request(SyncRequest(SyncLevel.COMMITTED))
+            self.tables.snapshot.record_loss(self.tables.committed)
         if recovery.has_stall_timed_out and self.committer.is_idle:
             self._abandon_work()
 
@@ -367,8 +366,6 @@ class DriverCore:
                     committer.abandon_failed_cut(dispatcher)
                     self.cached_versions.handle_full_storage(self.window)
                     continue
-                if isinstance(error, ClusterMemoryError):
-                    committer.record_unsaveable_values()
                 self._roll_back_to_commit(error)
                 continue
             self._record_commits()
@@ -452,6 +449,8 @@ class DriverCore:
             or self.observations.has_withheld_outputs
             or tables.reclaimable_bytes > self.limits.window.nbytes
             or (tables.reclaimable_bytes >= MIN_LARGE_CUT_BYTES and not tables.new_bytes)
+            # The live arrays may fit on disk after these drops, and not after the next launch.
+            or (tables.snapshot.is_behind and not self.committer.backlog.has_launches)
         )
         return self._cut_policy.get_urgency(
             self.committer.backlog, tables.new_bytes, self.window.is_empty, is_under_pressure, self._now
@@ -495,19 +494,7 @@ class DriverCore:
         """A failed replay leaves the program at a committed state. Any other error is an observation."""
         if entry.retired_digest is not None or isinstance(entry.abort_cause, NodeLostError):
             return not self.committer.has_uncommitted_launches
-        return self.observations.can_observe(entry.position) and not self._needs_restoring_cut()
-
-    def _needs_restoring_cut(self) -> bool:
-        """If a lost value was assigned to a durable array, the next cut fails and restores the old one.
-
-        While a former holder is absent, the value may return with it.
-        """
-        return (
-            self.recovery.has_data_loss_timed_out
-            and not self.window.dispatcher.view.has_absent_holders
-            and (self.tables.has_durable_writes or self.committer.has_required_cut)
-            and self.window.dispatcher.can_replicate
-        )
+        return self.observations.can_observe(entry.position)
 
     def _resolve_oldest_entry(self) -> None:
         entry = self.window.get_oldest_entry()
@@ -548,6 +535,8 @@ class DriverCore:
                 f"({fault.detail.decode()}). Repeat the line, which plans it for the remaining nodes"
             )
         elif fault.kind != FaultKind.DATA_LOST or self.recovery.has_data_loss_timed_out:
+            if fault.kind == FaultKind.DATA_LOST:
+                self.tables.snapshot.record_loss(self.tables.committed)
             origin = entry.records[fault.key[1]].origin
             # The launches of a batch that precede the failed one must stay. Part of an observed batch has no
             # digest to compare with, so its error names its first launch.

@@ -1,6 +1,6 @@
 """Pulls blocks of the retired state into the driver."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import partial
 from typing import Any
 
@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from reorder.driver.core.dispatch import Dispatcher
 from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.primitives.execution import PartReader
-from reorder.primitives.expressions import Expression, Reads
+from reorder.primitives.expressions import Reads
 from reorder.primitives.stage import group_reads
 from reorder.protocol.bulk import BulkNetwork, BulkRead, LeasedRegion, RetrySources
 from reorder.protocol.cluster import Member, View
@@ -38,9 +38,8 @@ class _SerialPartReader(PartReader):
 class ReadRequest(SyncRequest):
     """Asks for regions of versions, as of all launches submitted before it."""
 
-    def __init__(self, reads: Reads, expressions: Sequence[Expression] = ()) -> None:
+    def __init__(self, reads: Reads) -> None:
         super().__init__(SyncLevel.OBSERVABLE)
-        self.expressions = expressions
         """What the program reads. A constant among them has no version."""
         self.versions = {VersionId(version.serial): version for version, _ in reads}
         groups = group_reads([(_rename_by_serial(version), region) for version, region in reads])

@@ -9,6 +9,8 @@ from reorder.driver.core.window import Window
 from reorder.driver.entry import Entry
 from reorder.errors import DiscardedArrayError
 
+_DISK_LEVELS = (SyncLevel.SNAPSHOT, SyncLevel.DURABLE)
+
 
 def _is_after(entry: Entry | None, request: SyncRequest) -> bool:
     return entry is None or entry.position > request.position
@@ -51,7 +53,7 @@ class RequestQueue:
     def _needs_cut(self, request: SyncRequest) -> bool:
         if self._accepts_uncommitted(request):
             return not self._observations.can_observe(request.position)
-        if request.level == SyncLevel.DURABLE:
+        if request.level in _DISK_LEVELS:
             return not request.is_done
         return not _is_after(self._committer.get_oldest_entry(), request)
 
@@ -66,7 +68,7 @@ class RequestQueue:
 
     def get_durability_request(self) -> SyncRequest | None:
         requests = self.requests if self._window.is_empty else ()
-        return next((item for item in requests if item.level == SyncLevel.DURABLE and not item.is_done), None)
+        return next((item for item in requests if item.level in _DISK_LEVELS and not item.is_done), None)
 
     def serve_requests(self) -> None:
         for request in self.requests:
@@ -89,10 +91,8 @@ class RequestQueue:
         if not all(map(self._tables.is_live, request.versions.values())):
             self.fail_reads(DiscardedArrayError("the value has been overwritten, dropped or rolled back"))
         elif not request.missing_parts:
-            self._tables.durability.lineage.record_read((), request.expressions)
             request.finish()
         elif self.reader.request is None and dispatcher.can_dispatch:
-            self._tables.durability.lineage.record_read(request.versions.values(), request.expressions)
             self.reader.send_pulls(request, dispatcher)
 
     def fail_reads(self, error: Exception) -> None:

@@ -13,8 +13,10 @@ class SyncLevel(Enum):
     LAUNCHES_COMMITTED = auto()
     COMMITTED = auto()
     """The drops after the last launch have committed too."""
+    SNAPSHOT = auto()
+    """The durable snapshot has advanced to that commit."""
     DURABLE = auto()
-    """All live arrays are on disk too."""
+    """All live arrays are on the disk of each holder, and the snapshot covers all arrays from now on."""
 
 
 class SyncRequest:

@@ -72,7 +72,6 @@ def launch_aligned_map(
             if not isinstance(operand, Register):
                 children.append(operand)
             elif (value := operand.value) is not None and type(stored := value.expression) is Stored:
-                operand.is_accessed = True
                 children.append(stored)
                 inputs.append(version := stored.version)
                 key += version.blocks, version.placement

@@ -37,8 +37,6 @@ class LogRecord(Struct, gc=False):
     """The pickled functions, constants and indices above MAX_INLINE_BYTES, once per occurrence."""
     entry: Entry | None = None
     """Of a fallible launch that is held in a batch. It is submitted by itself."""
-    updated_keys: tuple[str, ...] = ()
-    """The keys of writes whose registers already had a value."""
 
 
 def count_bytes_per_copy(stages: Sequence[Stage], values: Iterable[Value | None], replica_count: int) -> int:
@@ -146,18 +144,10 @@ def build_entry(log_records: list[LogRecord]) -> Entry:
         payloads += item.large_payloads
     if payloads:
         entry.payload_bytes = sum({id(data): len(data) for data in payloads}.values())
-    entry.dropped_values = {
-        key: value
-        for item in log_records
-        for key, value in (item.writes if item.updated_keys else ())
-        if value is not None and key in item.updated_keys and entry.writes[key] is None
-    }
     if launch_count > 1:
         entry.split = partial(_split_batch, log_records)
-        entry.launch_steps = [(item.stages, item.writes) for item in log_records]
     if launch_count > 1 and len(entry.records) > 1:
-        values = [*entry.writes.values(), *entry.dropped_values.values()]
-        live_versions = {version for value in values if value for version in value.versions}
+        live_versions = {version for value in entry.writes.values() if value for version in value.versions}
         entry.records = fuse_stages(entry.records, live_versions)
     entry.load = compute_load(
         launch_count, task_count, [record.stage for record in entry.records], entry.uploads

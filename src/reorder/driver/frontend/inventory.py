@@ -1,12 +1,9 @@
 """Finds which arrays occupy the cluster, and which of the user's variables keep them alive."""
 
 import re
-import sys
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
-from contextlib import suppress
+from collections.abc import Iterator
 from itertools import islice
-from traceback import walk_tb
 from types import FrameType
 from typing import Any, NamedTuple
 
@@ -16,7 +13,6 @@ from reorder.driver.frontend.arguments import find_arrays
 from reorder.driver.frontend.faults import FaultHistory
 from reorder.driver.frontend.registers import PUBLISHED_PREFIX, RegisterFile
 from reorder.driver.launch import PART_SEPARATOR
-from reorder.primitives.exceptions import iterate_linked_errors
 
 MAX_SEARCHED_ITEMS = 10_000
 """Per list, tuple or dict."""
@@ -77,35 +73,6 @@ def describe_largest_arrays(registers: RegisterFile, history: FaultHistory) -> s
             location = f"{record.filename}:{record.lineno}"
             lines.append(f"\n  {record.bytes_stored:,} bytes from {location}" + (holders and f" ({holders})"))
     return f". The largest in client.list_arrays() are:{''.join(lines)}" if lines else ""
-
-
-def find_shell_history_keys() -> set[str]:
-    """Return the keys that IPython keeps in its outputs or its last traceback, and that no variable holds."""
-    if (shell := get_ipython_shell()) is None:
-        return set()
-    outputs = shell.history_manager.output_hist
-    frames = [
-        frame
-        for error in iterate_linked_errors(getattr(sys, "last_value", None))
-        for frame, _ in walk_tb(error.__traceback__)
-    ]
-    keys = _collect_keys(
-        [outputs, *(frame.f_locals for frame in frames if frame.f_locals is not shell.user_ns)]
-    )
-    variables = {
-        name: value
-        for name, value in list(shell.user_ns.items())
-        if value is not outputs and not _OUTPUT_ALIAS.fullmatch(str(name))
-    }
-    return keys - _collect_keys([variables])
-
-
-def _collect_keys(namespaces: Iterable[Mapping[Any, Any]]) -> set[str]:
-    keys: set[str] = set()
-    for value in [value for namespace in namespaces for value in list(namespace.values())]:
-        with suppress(Exception):  # The frame of a failed constructor has an object without attributes.
-            keys.update(array.register_key for array in find_arrays(value, 2) if array.register_key)
-    return keys
 
 
 def _get_published_name(key: str) -> str:

@@ -14,6 +14,8 @@ from reorder.primitives.expressions import Expression, is_derived
 from reorder.protocol.grid import Grid
 from reorder.protocol.version import Version
 
+SNAPSHOT_SUFFIX = " (snapshot)"
+"""Of the label or the published name of a value that was recovered from the durable snapshot."""
 _OBJECT_OPERATION = "publish_object"
 """The origin of a published value tells whether it is an array or a pickle."""
 
@@ -28,6 +30,15 @@ def get_names(session: FrontEnd) -> list[str]:
 
 def get_keys(name: str, value_count: int) -> set[str]:
     return {_make_key(name, index) for index in range(value_count)}
+
+
+def make_snapshot_key(session: FrontEnd, key: str) -> str:
+    """Return the key under an unused name for the recovered value of a published key."""
+    name, separator, index = key.partition(PART_SEPARATOR)
+    name += SNAPSHOT_SUFFIX
+    while name.removeprefix(PUBLISHED_PREFIX) in get_names(session):
+        name += SNAPSHOT_SUFFIX
+    return name + separator + index
 
 
 def count_exclusive_bytes(session: FrontEnd, name: str) -> int:

@@ -25,8 +25,6 @@ class Retention:
         self.registers = registers
         self.watched_values = watched_values
         """Of the registers that something else holds. Each is added to registers when it is dropped."""
-        self.logged_indices: dict[str, int] = {}
-        """By key, the release_index of the latest release that the core has been told of."""
 
     def plan_release(self) -> list[Step]:
         return [(self.watched_values.clear,), (self.registers.clear,)]

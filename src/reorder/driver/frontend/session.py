@@ -1,9 +1,9 @@
 """What the array layer and the client call: launches, reads, sync points and named arrays."""
 
-import gc
 from _thread import RLock
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
+from operator import setitem
 from typing import Any, TypeVar
 
 import numpy as np
@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from reorder.driver.backend import Backend
 from reorder.driver.channel import WAIT_SLICE_SECONDS
+from reorder.driver.core.durability import SNAPSHOT_PREFIX
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.core.reads import ReadRequest
 from reorder.driver.core.requests import SyncLevel, SyncRequest
@@ -21,9 +22,8 @@ from reorder.driver.frontend.batch import make_write_record
 from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.faults import ArrayFactory, Fault, FaultHistory, label_registers
 from reorder.driver.frontend.front_end import FrontEnd
-from reorder.driver.frontend.inventory import find_shell_history_keys
 from reorder.driver.frontend.registers import FORWARDED_PREFIX
-from reorder.driver.launch import Register, Value
+from reorder.driver.launch import PUBLISHED_PREFIX, Register, create_register
 from reorder.errors import SHUTDOWN_MESSAGE, ClusterError, LaunchCancelledError
 from reorder.primitives.expressions import (
     Expression,
@@ -88,8 +88,9 @@ class Session(FrontEnd):
         self._create_arrays = create_arrays
         self.max_gather_bytes = self.settings.max_gather_bytes
         self._bytes_gathered = 0
-        self._released_history_keys: set[str] = set()
-        self._keys_released_before_exit: Container[str] = ()
+        self._reported_values = self.channel.get_committed_values()
+        """The committed arrays when the program last learned that the snapshot is behind, or attached."""
+        self._inherited_versions |= self.channel.snapshot.get_superseded_versions()
 
     def enter_sync_point(self, operation: str = "sync") -> None:
         """The program needs a result that the fork cannot have, so no prediction goes further."""
@@ -98,56 +99,53 @@ class Session(FrontEnd):
         self.queue.stop_runahead("sync point")
         self.forwarder.discard_predictions()
 
-    def sync(self, durable: bool = False) -> None:
-        """Wait until every launch has committed."""
+    def commit(self) -> None:
+        """Wait until every launch has committed, even if only in memory."""
         self.check_open()
         with self.lock:
             self.enter_sync_point()
+            self.waiter.wait_for_level(SyncLevel.COMMITTED)
+
+    def sync(self, durable: bool = False) -> None:
+        """Like commit, but raise if the durable snapshot cannot advance."""
+        self.check_open()
+        with self.lock:
             if durable:
+                self.enter_sync_point()
                 self._store_derived_arrays()
-            self.waiter.wait_for_level(SyncLevel.DURABLE if durable else SyncLevel.COMMITTED)
-            if not durable and self._collect_cycles():
-                self.waiter.wait_for_level(SyncLevel.COMMITTED)
-                for register in self.get_registers():
-                    if register.key in self._released_history_keys:
-                        register.is_accessed = False
+                self._advance_snapshot(SyncLevel.DURABLE)
+            else:
+                self.commit()
+                self._check_snapshot(repeats_error=self.channel.snapshot.is_active)
 
-    def _collect_cycles(self) -> bool:
-        """A reference cycle delays the drop that saves a successor, and so does the history of a notebook.
+    def _check_snapshot(self, repeats_error: bool) -> None:
+        """Without repeats_error, raise only for a value that the program does not know to be volatile."""
 
-        Return whether an array has died or has been released.
-        """
+        def has_unreported_values(core: DriverCore) -> bool:
+            values, reported = (
+                core.tables.snapshot.select_pending_values(core.tables.committed),
+                self._reported_values,
+            )
+            return any(
+                key not in reported or reported[key].expression is not value.expression
+                for key, value in values.items()
+            )
 
-        def find_predecessors(core: DriverCore) -> tuple[set[str], set[str]]:
-            """Also return those whose release has saved a successor that is still live."""
-            tables = core.tables
-            keys = tables.find_keys_with_unsaved_successors(tables.saved_keys, tables.retired)
-            return keys, {
-                key
-                for key in keys & self._released_history_keys
-                if tables.select_successors([key], tables.saved_keys - self._released_history_keys)
-            }
+        if self.channel.snapshot.is_behind:
+            self._advance_snapshot(
+                SyncLevel.SNAPSHOT, repeats_error or self.inspect_core(has_unreported_values)
+            )
 
-        if self._released_history_keys:  # A variable may hold one of them again, as after `x = _`.
-            self._released_history_keys &= find_shell_history_keys()
-            # After `x = _; x = f(x)`, only the access shows that the array has a new successor.
-            self._released_history_keys -= {item.key for item in self.get_registers() if item.is_accessed}
-        if not self.channel.saved_keys:
-            return False
-        predecessor_keys, replaced_keys = self.inspect_core(find_predecessors)
-        if not predecessor_keys:
-            return False
-        keys = find_shell_history_keys() & predecessor_keys - replaced_keys
-        releases = [
-            make_write_record(register.key, replace(register.get_value(), release_index=-1))
-            for register in self.get_registers()
-            if register.key in keys
-        ]
-        self.queue.batch.extend(releases)
-        self._released_history_keys |= keys
-        gc.collect()
-        self.queue.prepare_operation()
-        return bool(releases or self.registers.dropped or self.registers.retention.registers)
+    def _advance_snapshot(self, level: SyncLevel, raises: bool = True) -> None:
+        request = SyncRequest(level)
+        try:
+            self.waiter.wait_for_request(request)
+        except ClusterError:
+            if request.error is None:
+                raise
+            if raises:
+                self._reported_values = self.inspect_core(lambda core: dict(core.tables.committed))
+                raise
 
     def _store_derived_arrays(self) -> None:
         """Evaluate the expressions over files, so that their arrays no longer depend on those files."""
@@ -248,11 +246,11 @@ class Session(FrontEnd):
                 register = launch.create_register(launch.evaluate(expression, tiles), tiles)
             return self.read_region(register.get_value().expression, region)
 
-    def _fetch_regions(self, reads: Reads, expressions: Sequence[Expression] = ()) -> Reader:
+    def _fetch_regions(self, reads: Reads) -> Reader:
         self.check_open()
         with self.lock:
             self.enter_sync_point("read")
-            request = ReadRequest(reads, expressions)
+            request = ReadRequest(reads)
             self.waiter.wait_for_request(request)
         return request.reader
 
@@ -265,7 +263,7 @@ class Session(FrontEnd):
         for expression, region in items:
             self.check_versions(get_versions(expression))
             collect_reads(expression, region, reads)
-        reader = self._fetch_regions(reads, [expression for expression, _ in items])
+        reader = self._fetch_regions(reads)
         results: dict[int, NDArray[Any]] = {}
         for expression, region in items:
             values = evaluate_region(expression, region, reader)
@@ -300,7 +298,7 @@ class Session(FrontEnd):
         self.check_open()
         with self.lock:
             publication.remove_name(self, name)
-            self.sync()
+            self.commit()
 
     def get_published_names(self) -> list[str]:
         if not self.is_closed:
@@ -310,18 +308,40 @@ class Session(FrontEnd):
     def recover_arrays(self) -> dict[str, Any]:
         with self.lock:
             self.check_open()
-            if self.channel.has_withheld_drops:
-                self._restore_withheld_arrays()
-            arrays = label_registers(list(self.registers.orphans.values()), self, {})
-            self.registers.orphans.clear()
-            return arrays
+            snapshot, orphans = self.channel.snapshot, self.registers.orphans
+            # The caller may drop the result at once, so this precedes any drop.
+            self.queue.recovered_keys |= orphans.keys() & snapshot.inherited_names
+            if snapshot.is_behind or snapshot.is_pinned:
+                self.enter_sync_point("recover_arrays")
+                self._advance_snapshot(SyncLevel.SNAPSHOT, raises=False)  # It finds lost blocks.
+            keys = self._restore_snapshot() if snapshot.is_pinned else set()
+            arrays = label_registers([item for item in orphans.values() if item.key not in keys], self, {})
+            restored = label_registers([item for item in orphans.values() if item.key in keys], self, {})
+            orphans.clear()
+            return arrays | {label + publication.SNAPSHOT_SUFFIX: array for label, array in restored.items()}
 
-    def _restore_withheld_arrays(self) -> None:
-        """Make orphans of the dropped durable arrays whose successors could not be saved."""
-        self.enter_sync_point("recover_arrays")
-        for key, value in self.inspect_core(lambda core: core.tables.restore_withheld_values()).items():
-            register = self.registers.orphans[key] = Register(self, key, None)
-            apply_steps(self.registers.plan_write(register, value))
+    def _restore_snapshot(self) -> set[str]:
+        """Commit the superseded values as orphans or under new published names, and return their keys."""
+        snapshot, keys, steps = self.channel.snapshot, set(), []
+        for old_key, value in snapshot.superseded.items():
+            if (key := old_key.removeprefix(SNAPSHOT_PREFIX)).startswith(PUBLISHED_PREFIX):
+                key, owner = publication.make_snapshot_key(self, key), self.registers.published
+                register = owner.get(key) or Register(self, key, None)
+            else:
+                register, owner = create_register(self), self.registers.orphans
+            keys.add(register.key)
+            register.has_untracked_array = False
+            steps += [
+                (setitem, owner, register.key, register),
+                (self.queue.batch.append, make_write_record(register.key, value)),
+                *self.registers.plan_write(register, value),
+            ]
+        if steps:
+            apply_steps([(setattr, snapshot, "is_active", True), *steps])
+            self.waiter.wait_for_level(SyncLevel.COMMITTED)
+            self._reported_values = self.inspect_core(lambda core: dict(core.tables.committed))
+        self.inspect_core(lambda core: snapshot.unpin())
+        return keys
 
     def inspect_core(self, function: Callable[[DriverCore], Result]) -> Result:
         """Return function(core), called on the I/O thread so that the state cannot change meanwhile."""
@@ -344,14 +364,13 @@ class Session(FrontEnd):
         }
 
     def close(self, wait: bool = True, keep_arrays: bool = False) -> None:
-        """Commit, then free the arrays that are neither published, orphaned nor confirmed as durable.
+        """Commit, then free the arrays that are neither published, orphaned nor covered by the snapshot.
 
         With wait=False, unfinished launches are cancelled first. With keep_arrays, no array is freed.
         """
         if self.is_closed:
             return
         is_reachable = self.channel.fatal_error is None and self.channel.seconds_without_quorum < 2.0
-        is_committed = False
         try:
             if not wait and is_reachable:
                 self.cancel()
@@ -360,7 +379,6 @@ class Session(FrontEnd):
                 self.waiter.delivery.raise_suppressed_error()
                 if not self.is_closed and (is_reachable or (wait and self._has_pending_results())):
                     self._commit_last_changes(keep_arrays)
-                    is_committed = True
                 self.raise_thread_error()
         except (ClusterError, KeyboardInterrupt):
             is_reachable = False
@@ -368,81 +386,51 @@ class Session(FrontEnd):
         finally:
             with self.lock:
                 if not self.is_closed:
-                    self._disconnect(is_reachable and not keep_arrays, is_committed)
+                    self._disconnect(is_reachable and not keep_arrays)
 
     def postpone_drops(self) -> None:
         """The interpreter exits, and has released variables that the program has not dropped."""
-        if saved_keys := self.channel.saved_keys:
-            self.queue.exit_keys = saved_keys.union(item.key for item in list(self.registers.dropped))
-            self._keys_released_before_exit = self.registers.get_released_keys()
+        self.queue.is_exiting = True
 
     def _commit_last_changes(self, keep_arrays: bool) -> None:
         self.queue.prepare_operation()
-        if has_saved_arrays := bool(self.channel.saved_keys):
-            self._allow_drops_with_successors()
+        is_durable = self.channel.snapshot.is_active
+        if is_durable and self.queue.is_exiting:
+            self._record_last_views()
         self.waiter.wait_for_level(
-            SyncLevel.COMMITTED if keep_arrays or has_saved_arrays else SyncLevel.LAUNCHES_COMMITTED
+            SyncLevel.COMMITTED if keep_arrays or is_durable else SyncLevel.LAUNCHES_COMMITTED
         )
-        if has_saved_arrays and (
-            keys := self.inspect_core(lambda core: core.tables.find_unsaved_unrelated_keys())
-        ):
-            self.queue.exit_keys = self.queue.exit_keys - keys  # They would fail the next durable sync.
-            self.queue.flush_batch()
-            self.waiter.wait_for_level(SyncLevel.COMMITTED)
+        if keep_arrays:
+            self._check_snapshot(repeats_error=False)
 
-    def _allow_drops_with_successors(self) -> None:
-        """After a final `x = f(x)`, only the drop or release of the saved array makes the new one saved."""
-        self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
-        self._collect_cycles()
-        live_keys = {register.key for register in self.get_registers()}
-        unheld_keys = self.faults.get_unheld_keys() | find_shell_history_keys()
-        # The program may have dropped an array long before the garbage collector released it.
-        released_keys = sorted(
-            self.registers.get_released_keys(), key=lambda key: key in self._keys_released_before_exit
-        )
-
-        def find_exit_values(core: DriverCore) -> dict[str, Value | None]:
-            """Return the arrays that stay, each with its value if it has successors to save."""
-            tables = core.tables
-            find_keys = partial(tables.find_exit_keys, live_keys - unheld_keys, released_keys)
-            keys = find_keys()
-            tables.optional_keys = tables.select_optional_keys(keys - find_keys(includes_updates=False))
-            predecessors = tables.find_keys_with_unsaved_successors(keys, live_keys | keys)
-            return {key: tables.retired[key] if key in predecessors else None for key in keys}
-
-        values = self.inspect_core(find_exit_values)
-        self.queue.exit_keys = set(values)
-        self._record_last_views(values.keys() - self.channel.saved_keys)
-        for key, value in values.items():
-            if value is not None:
-                self.queue.batch.append(make_write_record(key, replace(value, release_index=-1)))
-
-    def _record_last_views(self, keys: set[str]) -> None:
+    def _record_last_views(self) -> None:
         """After a final `x = f(x)[::-1]`, the view has died before any call could record it."""
-        values = self.inspect_core(lambda core: {key: core.tables.retired[key] for key in sorted(keys)})
-        for key, value in values.items():
-            if (views := self.queue.views.add_last_view(key, value.views)) != value.views:
+        self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
+        values = self.inspect_core(lambda core: dict(core.tables.retired))
+        for key in self.registers.get_released_keys():
+            value = values.get(key)
+            if value and (views := self.queue.views.add_last_view(key, value.views)) != value.views:
                 self.queue.batch.append(make_write_record(key, replace(value, views=views)))
 
     def _has_pending_results(self) -> bool:
         """Return whether closing without a commit could hide an error, or lose a write to a durable array."""
         if self.channel.failure is not None or self.queue.get_unretired_load().launches:
             return True
-        return bool(self.channel.saved_keys) and self.queue.has_uncommitted_launches()
+        snapshot = self.channel.snapshot
+        return snapshot.is_active and (snapshot.is_behind or self.queue.has_uncommitted_launches())
 
-    def _disconnect(self, frees_arrays: bool, is_committed: bool) -> None:
+    def _disconnect(self, frees_arrays: bool) -> None:
         registers: list[Register] = []
         try:
             self.queue.stop_runahead("client closed")
             if frees_arrays:
-                if self.channel.saved_keys and not is_committed:
-                    # A task's error has ended close(), and saved_keys lacks the uncommitted successors.
-                    self._commit_last_changes(keep_arrays=False)
-                registers += self.get_registers()  # Any earlier, they would survive _collect_cycles.
-                kept_keys = {*self.registers.published, *self.registers.orphans, *self.channel.saved_keys}
-                keys = [item.key for item in registers if item.key not in kept_keys]
-                apply_steps([step for key in keys for step in self.queue.plan_drop(key)])
+                registers += self.get_registers()
+                kept_keys = {*self.registers.published, *self.registers.orphans, *self.queue.recovered_keys}
+                if not self.channel.snapshot.is_active:
+                    keys = [item.key for item in registers if item.key not in kept_keys]
+                    apply_steps([step for key in keys for step in self.queue.plan_drop(key)])
                 self.waiter.wait_for_level(SyncLevel.COMMITTED)
+                self._check_snapshot(repeats_error=False)
         finally:
             self.queue.is_closed = True
             for register in (*registers, *self.get_registers()):

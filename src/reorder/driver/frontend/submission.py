@@ -10,8 +10,6 @@ from collections.abc import Callable, Container, Iterable, Sequence
 from operator import setitem
 from typing import Any, Protocol
 
-from msgspec.structs import replace
-
 from reorder.driver.backend import Backend
 from reorder.driver.channel import Channel, CoreCall
 from reorder.driver.core.chains import inherit_success
@@ -73,8 +71,10 @@ class LaunchQueue:
         self.is_predicting = False
         """True in the runahead fork."""
         self.is_closed = False
-        self.exit_keys: set[str] = set()
-        """The released arrays that are not dropped while the session closes."""
+        self.is_exiting = False
+        """The interpreter exits, and has released variables that the program has not dropped."""
+        self.recovered_keys: set[str] = set()
+        """The arrays of an earlier client's snapshot that recover_arrays has returned."""
         self._is_timer_flushing = False
         self.launch_count = 0
         self.last_fallible_index = 0
@@ -117,7 +117,7 @@ class LaunchQueue:
     def log_drops(self) -> None:
         dropped, index = self.registers.dropped, 0
         count = len(dropped)  # A register that dies after the next line is left to the next call.
-        postponed_keys = self._find_postponed_keys() if count and self._is_timer_flushing else self.exit_keys
+        postponed_keys = self._get_postponed_keys()
         for _ in range(count):
             if (key := dropped[index].key) in postponed_keys:
                 index += 1
@@ -125,45 +125,14 @@ class LaunchQueue:
             if self.registers.is_current(dropped[index]):
                 apply_steps(self.registers.plan_retention(key, self.launch_count) or self.plan_drop(key))
             del dropped[index]
-        if self.registers.retention.registers and self.channel.saved_keys:
-            self._log_releases()
 
-    def _log_releases(self) -> None:
-        """A fault delays the drop of the arrays that it retains, but must not delay their successors.
+    def get_snapshot_keys(self) -> Container[str]:
+        """Return the keys of the program's arrays that outlast it."""
+        return self.registers.get_undropped_keys() if self.channel.snapshot.is_active else self.recovered_keys
 
-        One that is not saved yet may be after the cut in progress. A restored one has release_index=0.
-        """
-        retention = self.registers.retention
-        for register in retention.registers:
-            key, value, index = register.key, register.value, register.release_index or -1
-            if value is None:
-                continue
-            if register.view_references or register.has_untracked_array:
-                if retention.logged_indices.get(key) == -1:  # The program has taken a restored array back.
-                    record = make_write_record(key, value)
-                    apply_steps([(self.batch.append, record), (retention.logged_indices.pop, key, None)])
-            elif index != retention.logged_indices.get(key):
-                record = make_write_record(key, replace(value, release_index=index))
-                apply_steps([(self.batch.append, record), (setitem, retention.logged_indices, key, index)])
-
-    def _find_postponed_keys(self) -> Container[str]:
-        """Their drops wait for a call, because IPython and sys.exit release variables before atexit.
-
-        They are the saved arrays, and the last successors of those whose drop has not yet committed.
-        """
-        core, keys = self.backend.core, self.registers.get_undropped_keys()
-        saved_keys = core.tables.saved_keys | self.exit_keys
-        if not core.tables.saved_keys:
-            return saved_keys
-        released_keys = self.registers.get_released_keys()
-        if self.batch or core.commands or not core.window.is_empty:
-            return released_keys  # Lineage is recorded when a launch retires.
-        held_keys = keys - released_keys
-        return saved_keys.union(
-            core.tables.find_exit_keys(held_keys, released_keys),
-            # A saved array may be held only by a reference cycle.
-            core.tables.select_successors(core.tables.saved_keys & held_keys, released_keys),
-        )
+    def _get_postponed_keys(self) -> Container[str]:
+        """Their drops wait for a call, because the return from main() releases variables before the exit."""
+        return self.get_snapshot_keys() if self._is_timer_flushing or self.is_exiting else ()
 
     def prepare_operation(self) -> None:
         """Catch up with what happened since the last operation. No launch may be in progress."""
@@ -173,13 +142,15 @@ class LaunchQueue:
             self.views.record_deaths(self.launch_count)
             self.views.retain_last_chains(self.registers.get_undropped_keys())
             for register, value in self.views.iterate_changes(
-                self.channel.saved_keys if self._is_timer_flushing else ()
+                self.get_snapshot_keys() if self._is_timer_flushing else ()
             ):
                 record = make_write_record(register.key, value)
                 apply_steps([(self.batch.append, record), *self.registers.plan_write(register, value)])
 
     def _plan_writes(self, origin: Origin, writes: Iterable[tuple[Register, Value]]) -> list[Step]:
         steps: list[Step] = [(setattr, self, "launch_count", origin.launch_index)]
+        if self.recovered_keys and not self.registers.get_undropped_keys().isdisjoint(self.recovered_keys):
+            steps += (setattr, self.channel.snapshot, "is_active", True), (self.recovered_keys.clear,)
         for register, value in writes:
             steps += self.registers.plan_write(register, value)
             if not self.is_predicting:
@@ -193,7 +164,6 @@ class LaunchQueue:
         record: LogRecord,
         extra_steps: Sequence[Step] = (),
     ) -> None:
-        record.updated_keys = tuple([register.key for register, _ in writes if register.value])
         steps = self._plan_writes(origin, writes)
         steps += (
             (self.batch.append, record),
