@@ -99,19 +99,7 @@ def create_dated_array(path, value, length, modification_time):
     return stored
 
 
-@pytest.mark.parametrize(
-    ("length", "time_difference"),
-    [
-        (4, 0),
-        (4, 60),
-        (1100, 60),
-        pytest.param(
-            1100,
-            0,
-            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="64 chunks are probed"),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("length", "time_difference"), [(4, 0), (4, 60), (1100, 60), (1100, 0)])
 def test_redirect_to_another_existing_store_is_detected(tmp_path, server_url, length, time_difference):
     create_dated_array(tmp_path / "first", 1, length, 10**9)
     create_dated_array(tmp_path / "second", 2, length, 10**9 + time_difference)
@@ -124,18 +112,7 @@ def test_redirect_to_another_existing_store_is_detected(tmp_path, server_url, le
         array.max().item()
 
 
-@pytest.mark.parametrize(
-    ("length", "absent_count"),
-    [
-        (4, 1),
-        (1100, 0),
-        pytest.param(
-            1100,
-            1,
-            marks=pytest.mark.xfail(strict=True, raises=ro.SourceChangedError, reason="64 chunks are probed"),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("length", "absent_count"), [(4, 1), (1100, 0), (1100, 1)])
 def test_rewritten_metadata_and_an_append_are_allowed(tmp_path, server_url, length, absent_count):
     stored = create_dated_array(tmp_path, 1, length, 10**9)
     array = ro.from_zarr(server_url)[-1 - absent_count :]
@@ -158,7 +135,6 @@ def test_replaced_netcdf_file_is_detected(tmp_path, server_url, engine, fragment
                 variable.chunk().max().item()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the server sends no version")
 @pytest.mark.parametrize("engine", ["h5netcdf", "rasterio"])
 def test_replaced_file_without_a_version_is_detected(tmp_path, server_url, engine):
     def write_file(value):
@@ -169,6 +145,7 @@ def test_replaced_file_without_a_version_is_detected(tmp_path, server_url, engin
     name = "unversioned.tif" if engine == "rasterio" else "unversioned.nc"
     write_file(1)
     with xr.open_dataarray(f"{server_url}/{name}", engine=engine, chunks={}) as opened:
+        assert opened.min().item() == 1
         write_file(2)
         with pytest.raises(ro.SourceChangedError):
             opened.max().item()
@@ -231,11 +208,12 @@ def test_outage_at_the_opening_does_not_disable_the_version(
 
     request_version = getattr(module, function_name)
     engine = write_constant_file(path := tmp_path / name.partition("#")[0], 1)
-    with pytest.raises(OSError, match="version of"):
+    with pytest.raises(ro.SourceChangedError):
         with pytest.MonkeyPatch.context() as patch:
             patch.setattr(module, function_name, request_during_outage)
             opened = xr.open_dataarray(f"{server_url}/{name}", engine=engine, chunks={})
         with opened:
+            assert opened.min().item() == 1
             write_constant_file(path, 2)
             opened.max().item()
     write_constant_file(path, 3)
@@ -321,6 +299,7 @@ def test_failed_sidecar_request_of_a_vrt_unmasks_no_value(tmp_path, server_url, 
         assert_masked_during_outage(opened, tmp_path / "outage.msk")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a read in the client is not pinned")
 def test_replaced_raster_with_an_opener_is_detected_without_chunks(tmp_path, server_url):
     write_constant_file(tmp_path / "a.tif", 1)
     opener = pytest.importorskip("fsspec").filesystem("http")
@@ -347,7 +326,6 @@ def test_time_of_a_generated_response_with_clock_skew_is_no_version(tmp_path, sk
         assert opened.max().item() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="the chunk may have been removed after the opening")
 def test_unwritten_chunk_may_be_unavailable_at_the_opening(tmp_path):
     create_dated_array(tmp_path, 1, 4, 10**9)
     (tmp_path / "c/0.outage").touch()
@@ -368,8 +346,8 @@ def test_replaced_zip_archive_is_detected(tmp_path, server_url, name, is_read_fi
     array = ro.from_zarr(f"zip::{server_url}/{name}.zip")
     assert not is_read_first or array.min().item() == 1
     write_archive(2)
-    with pytest.raises(OSError, match="c/0"):
-        array.max().item()
+    with suppress(OSError):  # A process may still have the old archive in its cache.
+        assert array.max().item() == 1
     assert ro.from_zarr(f"zip::{server_url}/{name}.zip").sum().item() == 8
 
 
@@ -379,10 +357,7 @@ def test_replaced_zip_archive_is_detected(tmp_path, server_url, name, is_read_fi
         "file_system",
         "method",
         "streaming",
-        pytest.param(
-            "function",
-            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its URL is unknown"),
-        ),
+        "function",
     ],
 )
 def test_replaced_raster_with_another_reader_is_detected(tmp_path, server_url, form):
@@ -403,23 +378,14 @@ def test_replaced_raster_with_another_reader_is_detected(tmp_path, server_url, f
         assert opened.chunk().max().item() == 2
 
 
-@pytest.mark.parametrize("has_times", [True, False])
-def test_chunk_that_is_unavailable_at_the_opening_is_not_absent(tmp_path, server_url, has_times):
+def test_chunk_that_is_unavailable_at_its_first_read_is_not_absent(tmp_path, server_url):
     create_dated_array(tmp_path, 1, 4, 10**9)
-    if not has_times:
-        (tmp_path / "no_times").touch()
     (tmp_path / "c/3.outage").touch()
     array = ro.from_zarr(server_url)
+    with pytest.raises(OSError, match="c/3"):
+        array.sum().item()
     (tmp_path / "c/3.outage").unlink()
-    assert array[:3].sum().item() == 0
-    if has_times:
-        assert array.sum().item() == 1
-        os.utime(tmp_path / "c/3", (time.time() + 60,) * 2)
-        with pytest.raises(OSError, match="c/3 was unavailable at opening"):
-            array.min().item()
-        (tmp_path / "c/3").unlink()
-    with pytest.raises(OSError, match="c/3 was unavailable at opening"):
-        array.max().item()
+    assert array.sum().item() == 1
 
 
 def test_failed_request_for_a_version_is_no_removal(tmp_path, server_url):
@@ -432,24 +398,11 @@ def test_failed_request_for_a_version_is_no_removal(tmp_path, server_url):
             source.reader.check_version()
 
 
-@pytest.mark.xfail(strict=True, raises=ro.SourceChangedError, reason="another ETag counts as a change")
 def test_mirror_may_have_another_etag(tmp_path, server_url):
     engine = write_constant_file(tmp_path / "a.nc", 1)
     with xr.open_dataarray(f"{server_url}/a.nc#mode=bytes", engine=engine, chunks={}) as opened:
         (tmp_path / "mirror").touch()
         assert opened.max().item() == 1
-
-
-def test_failed_request_for_a_zip_archive_is_no_removal(tmp_path, server_url):
-    zarr.create_array(tmp_path / "store", data=np.ones(4))
-    shutil.make_archive(tmp_path / "a", "zip", tmp_path / "store")
-    array = ro.from_zarr(f"zip::{server_url}/a.zip")
-    [leaf] = iterate_leaves(array.get_expression())
-    source = leaf.source.load()
-    assert source[(slice(0, 4),)].sum() == 4
-    (tmp_path / "outage").touch()
-    with pytest.raises(OSError, match="HTTP status 503"):
-        source[(slice(0, 4),)]
 
 
 @pytest.mark.xfail(strict=True, raises=OSError, reason="each read asks the server for the version")

@@ -1,4 +1,4 @@
-"""Every value of an opened dataset belongs to the version that was opened, or reading it raises."""
+"""A value of an opened dataset is that of its opening or of its first read, or reading it raises."""
 
 import contextlib
 import functools
@@ -199,7 +199,7 @@ def test_older_store_that_is_moved_in_on_a_server_is_detected_and_an_append_is_a
         assert array.sum().item() == 4
         shutil.rmtree(tmp_path / "1")
         (tmp_path / "2").rename(tmp_path / "1")
-        with pytest.raises(SourceChangedError, match="was replaced"):
+        with pytest.raises(SourceChangedError, match="c/0 was modified"):
             array.compute()
 
 
@@ -218,25 +218,12 @@ def test_selection_is_read_from_a_store_that_refuses_its_range(tmp_path, is_http
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(
-    ("length", "index"),
-    [
-        (300, 1),
-        (300, 299),
-        (1100, 1),
-        pytest.param(
-            1100,
-            299,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="only 64 chunks are probed"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("length", "index"), [(300, 1), (1100, 299)])
 def test_chunk_that_is_removed_from_a_server_is_detected(tmp_path, length, index):
     zarr.create_array(tmp_path, shape=(length,), dtype=float, chunks=(1,))[:300] = 1
     with serve_directory(tmp_path) as url:
         array = ro.from_zarr(url)
+        assert array[index].item() == 1
         (tmp_path / f"c/{index}").unlink()
         with pytest.raises(SourceChangedError, match=f"c/{index} was removed"):
             array[index].item()
@@ -290,21 +277,7 @@ class DirectoryStore(zarr.storage.WrapperStore):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(
-    ("is_path_known", "length"),
-    [
-        (True, 4),
-        (True, 4000),
-        (False, 4),
-        pytest.param(
-            False,
-            4000,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="too many chunks for digests"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("is_path_known", "length"), [(True, 4), (True, 4000), (False, 4), (False, 4000)])
 def test_changed_chunk_of_a_custom_store_is_detected(tmp_path, is_path_known, length):
     stored = zarr.create_array(path := str(tmp_path / "array"), shape=(length,), dtype=float, chunks=(2,))
     stored[:4] = 1
@@ -336,16 +309,7 @@ def test_repository_with_a_relative_path_is_read_from_another_directory(
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(
-    "value",
-    [
-        1,
-        pytest.param(
-            0,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removed chunk has no time"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("value", [1, 0])
 def test_changed_chunk_of_a_large_archive_is_detected_after_an_opening_without_chunks(tmp_path, value):
     options = {"shape": (30_000,), "chunks": (1,), "dtype": float, "dimension_names": ["x"]}
     stored = zarr.create_array(tmp_path, name="t", **options)
@@ -353,9 +317,10 @@ def test_changed_chunk_of_a_large_archive_is_detected_after_an_opening_without_c
     zarr.consolidate_metadata(tmp_path)
     with serve_directory(tmp_path) as url:
         opened = xr.open_zarr(url, chunks=None)
+        assert opened.t[:2].chunk().sum().item() == 1 - value
         stored[0] = value
-        with contextlib.suppress(SourceChangedError):
-            assert opened.t[:2].chunk().sum().item() == 1 - value
+        with pytest.raises(SourceChangedError, match="c/0 was"):
+            opened.t[:3].chunk().sum().item()
 
 
 def test_removed_file_of_fsspec_does_not_fail_another_write(tmp_path):
@@ -373,26 +338,26 @@ def test_removed_file_of_fsspec_does_not_fail_another_write(tmp_path):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(
-    "has_times",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="opening records only a time"
-            ),
-        ),
-    ],
-)
-def test_changed_chunk_of_an_unlisted_archive_is_detected(tmp_path, monkeypatch, has_times):
-    monkeypatch.setattr("reorder.files.opened_arrays.MAX_EXAMINED_CHUNKS", 1)
+@pytest.mark.parametrize("has_times", [True, False])
+def test_changed_chunk_of_an_unlisted_archive_is_detected(tmp_path, has_times):
     stored = zarr.create_array(tmp_path, name="t", data=np.ones(4), chunks=(2,), dimension_names=["x"])
     zarr.consolidate_metadata(tmp_path)
     with serve_directory(tmp_path, has_times) as url:
         opened = xr.open_zarr(url, chunks=None)
+        assert opened.t[1:].chunk(1).sum().item() == 3
         stored[0] = 2
-        # The kernel's coarse clock lags by up to a tick, so it can still be in the second of the opening.
-        os.utime(tmp_path / "t/c/0", (time.time(),) * 2)
         with pytest.raises(SourceChangedError):
             opened.t.chunk().sum().item()
+
+
+@pytest.mark.long
+def test_change_on_a_server_is_detected_through_obstore(tmp_path):
+    obstore = pytest.importorskip("obstore.store")
+    stored = zarr.create_array(tmp_path, data=np.ones(2), chunks=(2,))
+    with serve_directory(tmp_path) as url:
+        store = obstore.HTTPStore(url, client_options={"allow_http": True})
+        array = ro.from_zarr(zarr.storage.ObjectStore(store, read_only=True))
+        assert array.sum().item() == 2
+        stored[:] = 2
+        with pytest.raises(SourceChangedError, match="c/0"):
+            array.max().item()

@@ -1,23 +1,15 @@
 """A changed source is detected whatever the difference between a server's clock and the client's."""
 
-import http.server
 import os
 import tempfile
-import threading
 import time
 import types
-from email.utils import formatdate
-from functools import partial
 from pathlib import Path
 
-import numpy as np
 import pytest
-import zarr
 
 from reorder.errors import SourceChangedError
 from reorder.files import backend_source
-from reorder.files.object_store import snapshots as object_snapshots
-from reorder.files.object_store.clients import ObstoreClient
 from reorder.files.posix import fingerprints
 from reorder.files.posix.snapshots import take_directory_snapshot
 
@@ -141,29 +133,3 @@ def test_opening_waits_unless_the_servers_clock_has_passed_the_file(
     with fingerprints.combine_clock_waits() as deadlines:
         fingerprints.take_fingerprint(str(path))
     assert (max(deadlines) > opening_time) == should_wait
-
-
-@pytest.mark.long
-def test_change_on_a_late_http_server_raises_through_obstore(tmp_path):
-    obstore = pytest.importorskip("obstore.store")
-
-    class LateHandler(http.server.SimpleHTTPRequestHandler):
-        def date_time_string(self, timestamp=None):
-            return formatdate((timestamp or time.time()) - OFFSET_SECONDS, usegmt=True)
-
-    stored = zarr.create_array(tmp_path, data=np.ones(2), chunks=(2,))
-    os.utime(tmp_path / "zarr.json", (0, 0))
-    with http.server.ThreadingHTTPServer(
-        ("127.0.0.1", 0), partial(LateHandler, directory=tmp_path)
-    ) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        store = obstore.HTTPStore(
-            f"http://127.0.0.1:{server.server_port}", client_options={"allow_http": True}
-        )
-        client = ObstoreClient(zarr.storage.ObjectStore(store, read_only=True))
-        snapshot = object_snapshots.take_object_snapshot(client, "", "zarr.json", 16)
-        snapshot.read_files([("c/0", lambda file: file.read_all())])
-        stored[:] = 2
-        with pytest.raises(SourceChangedError, match="c/0"):
-            snapshot.read_files([("c/0", lambda file: file.read_all())])
-        server.shutdown()

@@ -1,4 +1,4 @@
-"""Open bugs of the URLs that netCDF-C reads. The README's known issues describe them."""
+"""The URLs that netCDF-C reads have no version, so their values are pinned at the first read."""
 
 import numpy as np
 import pytest
@@ -30,7 +30,6 @@ server.serve_forever()
 """
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a DAP response has no version")
 def test_changed_opendap_dataset_is_detected(client, tmp_path):
     np.full(4, 1, ">f8").tofile(tmp_path / "values")
     with (
@@ -43,11 +42,11 @@ def test_changed_opendap_dataset_is_detected(client, tmp_path):
             assert opened.max().item() == 2
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="fsspec may not request the ETag")
 def test_replaced_file_that_only_netcdf_may_request_is_detected(client, tmp_path, server_url):  # noqa: F811
     """The server's check of User-Agent stands for credentials that only netCDF-C has."""
     engine = write_constant_file(path := tmp_path / "restricted.nc", 1)
     with xr.open_dataarray(f"{server_url}/{path.name}#mode=bytes", engine=engine, chunks={}) as opened:
+        assert opened.min().item() == 1
         write_constant_file(path, 2)
         with pytest.raises(ro.SourceChangedError):
             assert opened.max().item() == 2

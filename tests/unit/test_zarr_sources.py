@@ -1,18 +1,15 @@
 """Selections and change detection of a Zarr source, without a cluster."""
 
 import errno
-import itertools
 import os
 import shutil
 import time
-import tracemalloc
 
 import numpy as np
 import pytest
 import zarr
 
 from reorder.errors import SourceChangedError
-from reorder.files import zarr_opening
 from reorder.files.posix import fingerprints, snapshots
 from reorder.files.zarr_opening import make_source
 from reorder.primitives.source_io import read_counter
@@ -137,15 +134,3 @@ def test_removal_during_a_read_is_a_change(tmp_path, is_stale_handle):
 
     with pytest.raises(SourceChangedError, match="was removed"):
         snapshot.read_files(remove_after_reading())
-
-
-def test_first_chunk_name_takes_no_memory_per_chunk():
-    array = zarr.create_array({}, shape=(200_000, 3), chunks=(1, 2), dtype="f8")
-    tracemalloc.start()
-    try:
-        names = list(itertools.islice(zarr_opening._iterate_chunk_names(array), 3))
-        peak_bytes = tracemalloc.get_traced_memory()[1]
-    finally:
-        tracemalloc.stop()
-    assert names == ["c/0/0", "c/0/1", "c/1/0"]
-    assert peak_bytes < 1 << 20

@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
 from reorder.confinement.effects import is_confinement_available, prepare_confinement
-from reorder.errors import UnrepeatableResultError
+from reorder.errors import SourceChangedError, UnrepeatableResultError
 from reorder.executor.capture import OutputCapture
 from reorder.executor.compact_reader import CompactReader, ExpressionReader
 from reorder.executor.digests import OutputHasher
@@ -61,6 +61,7 @@ from reorder.primitives.kernel_results import DtypeMismatchError
 from reorder.primitives.network_access import NetworkRequired, network_access
 from reorder.primitives.payload import PayloadExpiry
 from reorder.primitives.phase_timers import copy_timer, enable_phase_timers, import_timer, read_timer
+from reorder.primitives.pins import pin_registry
 from reorder.primitives.recomputation import UNREPEATABLE_ADVICE, RestartRequired, call_runner, make_refusal
 from reorder.primitives.source_io import open_file_cache, read_counter
 from reorder.primitives.stage import Environment, Stage, make_decoder
@@ -203,7 +204,9 @@ class TaskRunner:
                 )
                 for output, memory in zip(stage.outputs, output_memories, strict=True)
             ]
+            pin_registry.begin_task()
             result = self._compute_outputs(request, stage, manifest, reader, outputs)
+            result.outputs[:0] = pin_registry.finish_task()
         has_valid_tiles = result.status != TaskStatus.EXCEPTION or result.failures
         if has_valid_tiles and (request.is_probe or self._progress[KEYS_REQUESTED]):
             digest = self._monitor.compute_dependency_digest(request, stage) if self._monitor else b""
@@ -256,6 +259,8 @@ class TaskRunner:
             failures.clear()
             self._record_failure(failures, error)
             self._capture.finish()
+            if isinstance(error, SourceChangedError):
+                pin_registry.finish_task()  # This error names the file, which that of a pin may not.
             if request.is_predicted and isinstance(error, OSError):
                 return TaskResult(TaskStatus.PREMATURE_READ, 0, b"", [])
             return TaskResult(TaskStatus.EXCEPTION, *failures[0], [])

@@ -3,6 +3,8 @@
 from collections.abc import Callable, Collection, Iterable
 from typing import Any, Protocol, Self
 
+from reorder.primitives.pins import Pins
+
 
 class ChunkFile(Protocol):
     """An open file."""
@@ -33,6 +35,10 @@ class Snapshot(Protocol):
     @property
     def detects_changes(self) -> bool:
         """Whether read_files raises for every change, as Source.is_verified requires."""
+
+    @property
+    def pins(self) -> Pins | None:
+        """If not None, read_files cannot detect every change, so the reader must pin the values."""
 
     def read_files(self, reads: Iterable[FileRead]) -> None:
         """Perform reads, or raise SourceChangedError for a file that is no longer as it was."""

@@ -1,6 +1,7 @@
 """Detects the changes of other writers that the values read through an OverlayStore do not show."""
 
 from collections.abc import Hashable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
 
@@ -8,29 +9,36 @@ import zarr
 from zarr.abc.store import Store
 
 from reorder.errors import SourceChangedError
-from reorder.files.chunk_files import Snapshot, make_conflict_error
+from reorder.files.chunk_files import make_conflict_error
 from reorder.files.locations import join_key
 from reorder.files.object_store.clients import make_client
-from reorder.files.object_store.event_loop import wait_for
+from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS, wait_for
 from reorder.files.posix.snapshots import DirectorySnapshot
 from reorder.files.zarr_keys import is_metadata_key
 from reorder.files.zarr_overlay import OverlayStore
+from reorder.files.zarr_source import ZarrSource
+from reorder.protocol.grid import Region
 
 
 class PartlyWrittenFiles:
     """The files of one array whose old values tasks merge with new ones."""
 
-    def __init__(self, snapshot: Snapshot, names: list[str]) -> None:
-        self._snapshot = snapshot
-        self._names = names
-        self._states = self._read_states() if isinstance(snapshot, DirectorySnapshot) else None
+    def __init__(self, source: ZarrSource, regions: list[Region]) -> None:
+        """Each of regions is that of one file."""
+        self._source, self._snapshot, self._regions = source, source.snapshot, regions
+        self._names = [name for region in regions for name in source.iterate_names(region)]
+        self._states = self._read_states() if isinstance(self._snapshot, DirectorySnapshot) else None
 
     def _read_states(self) -> list[Hashable] | None:
         try:
             if isinstance(self._snapshot, DirectorySnapshot):
                 # A file that is moved in with its directory keeps an earlier ctime, which a snapshot accepts.
                 return self._snapshot.read_states(self._names)
-            self._snapshot.read_files((name, lambda file: None) for name in self._names)
+            if self._snapshot.pins is None:
+                self._snapshot.read_files((name, lambda file: None) for name in self._names)
+            else:
+                with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:
+                    list(pool.map(self._source.check_region, self._regions))
         except SourceChangedError as error:
             raise make_conflict_error(self._snapshot.path) from error
         return None

@@ -41,6 +41,10 @@ _BYTE_COMPRESSORS = (
     numcodecs.Zstd,
 )
 """Any other compressor of Zarr 2, such as ZFP, may need the dtype and shape of a chunk."""
+DECODING_ATTRIBUTES = (
+    *("_Encoding", "_FillValue", "_Unsigned", "add_offset", "calendar"),
+    *("dtype", "missing_value", "scale_factor", "units"),
+)
 
 
 class GeneralCodec(NamedTuple):
@@ -214,3 +218,41 @@ def get_chunk_grid(array: zarr.Array[Any]) -> Grid:
     with suppress(NotImplementedError):
         return tuple(map(make_regular_chunks, array.shape, array.chunks))
     return get_file_grid(get_layout(array), make_full_region(array.shape))
+
+
+def holds_same_chunks(current: Any, opened: Any) -> bool:
+    """Compare the metadata of an array at two times. An append and a change of attributes do not count."""
+    if len(current.shape) != len(opened.shape) or any(map(int.__lt__, current.shape, opened.shape)):
+        return False
+
+    def encode_metadata(metadata: Any) -> list[Any]:
+        buffers = replace(metadata, shape=opened.shape, attributes={}).to_buffer_dict(
+            default_buffer_prototype()
+        )
+        return [json.loads(buffer.to_bytes()) for buffer in buffers.values()]
+
+    return encode_metadata(current) == encode_metadata(opened)
+
+
+def reduce_metadata(document: bytes, attributes_document: bytes | None = None) -> str:
+    """Return the metadata of an array as JSON, with only the attributes that decode its values."""
+    try:
+        fields = json.loads(document)
+        attributes = json.loads(attributes_document or b"{}") | (fields.pop("attributes", None) or {})
+    except ValueError:
+        return "null"  # A writer is replacing the array.
+    return json.dumps([fields, [attributes.get(name) for name in DECODING_ATTRIBUTES]])
+
+
+def decodes_alike(current: str, opened: str) -> bool:
+    """Compare two results of reduce_metadata."""
+    if current == opened or "null" in (current, opened):
+        return current == opened
+    (current_fields, current_attributes), (fields, attributes) = json.loads(current), json.loads(opened)
+    metadata_type = ArrayV2Metadata if fields["zarr_format"] == 2 else ArrayV3Metadata
+    # The text of a NaN equals itself.
+    return (
+        repr(current_attributes) == repr(attributes)
+        and current_fields.get("node_type") == fields.get("node_type")
+        and holds_same_chunks(metadata_type.from_dict(current_fields), metadata_type.from_dict(fields))
+    )

@@ -5,7 +5,6 @@ import os
 import pickle
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import replace
 from math import prod
 from pathlib import Path
 from typing import Any, TypeVar
@@ -31,16 +30,10 @@ from reorder.files.object_store.store_client import StoreClient
 from reorder.files.posix.snapshots import take_directory_snapshot
 from reorder.files.posix.staging import wait_for_publications
 from reorder.files.zarr_keys import NODE_METADATA_NAMES
-from reorder.files.zarr_layout import count_cells
-from reorder.files.zarr_metadata import get_layout
+from reorder.files.zarr_metadata import DECODING_ATTRIBUTES, get_layout, holds_same_chunks
 from reorder.files.zarr_source import ZarrSource
-from reorder.protocol.grid import unravel_index
 
 Node = TypeVar("Node")
-_DECODING_ATTRIBUTES = (
-    *("_Encoding", "_FillValue", "_Unsigned", "add_offset", "calendar"),
-    *("dtype", "missing_value", "scale_factor", "units"),
-)
 
 
 def wait_for_writers(location: Location, node_path: str) -> None:
@@ -137,17 +130,13 @@ def make_source(array: zarr.Array[Any], listing: PrefetchedListing | None = None
             make_client(location),
             prod(layout.get_file_shape((0,) * array.ndim)) * array.dtype.itemsize,
         )
-        snapshot = take_object_snapshot(
-            client, array.path, metadata_name, file_bytes, listing, _iterate_chunk_names(array), layout
-        )
+        snapshot = take_object_snapshot(client, array.path, metadata_name, file_bytes, listing)
         metadata_key = join_key(array.path, metadata_name)
         document, has_lock = wait_for_all(client.read_object(metadata_key), is_publishing(client))
         if has_lock:
             # The listing may show a part of an update that began after the store was opened.
             wait_for_publication(client)
-            snapshot = take_object_snapshot(
-                client, array.path, metadata_name, file_bytes, None, _iterate_chunk_names(array), layout
-            )
+            snapshot = take_object_snapshot(client, array.path, metadata_name, file_bytes)
             document = wait_for(client.read_object(metadata_key))
     if (
         document is None
@@ -156,13 +145,6 @@ def make_source(array: zarr.Array[Any], listing: PrefetchedListing | None = None
     ):
         raise _make_metadata_error(f"{snapshot.path}/{metadata_name}")
     return ZarrSource(snapshot, layout, getattr(array.config, "read_missing_chunks", True))
-
-
-def _iterate_chunk_names(array: zarr.Array[Any]) -> Iterator[str]:
-    layout = get_layout(array)
-    counts = count_cells(layout.shape, layout.file_shape)
-    for index in range(prod(counts)):
-        yield layout.key_format.format(*unravel_index(index, counts))
 
 
 def _make_metadata_error(path: str) -> SourceChangedError:
@@ -182,7 +164,7 @@ def check_decoding_attributes(array: zarr.Array[Any]) -> None:
     document = json.loads(data) if data and data != PLACEHOLDER else {}
     attributes = document if array.metadata.zarr_format == 2 else document.get("attributes") or {}
     # The text of a NaN equals itself.
-    if any(repr(attributes.get(name)) != repr(array.attrs.get(name)) for name in _DECODING_ATTRIBUTES):
+    if any(repr(attributes.get(name)) != repr(array.attrs.get(name)) for name in DECODING_ATTRIBUTES):
         raise _make_metadata_error(
             join_key(location, key) if isinstance(location, str) else client.get_url(key)
         )
@@ -193,17 +175,3 @@ def _describes_same_chunks(document: dict[str, Any], opened: Any) -> bool:
     encoded = next(iter(opened.to_buffer_dict(default_buffer_prototype()).values()))
     is_verbatim = {**json.loads(encoded.to_bytes()), "attributes": None} == {**document, "attributes": None}
     return is_verbatim or holds_same_chunks(type(opened).from_dict(document), opened)
-
-
-def holds_same_chunks(current: Any, opened: Any) -> bool:
-    """Compare the metadata of an array at two times. An append and a change of attributes do not count."""
-    if len(current.shape) != len(opened.shape) or any(map(int.__lt__, current.shape, opened.shape)):
-        return False
-
-    def encode_metadata(metadata: Any) -> list[Any]:
-        buffers = replace(metadata, shape=opened.shape, attributes={}).to_buffer_dict(
-            default_buffer_prototype()
-        )
-        return [json.loads(buffer.to_bytes()) for buffer in buffers.values()]
-
-    return encode_metadata(current) == encode_metadata(opened)

@@ -20,11 +20,13 @@ from reorder.files.zarr_layout import (
     DirectCodec,
     Selection,
     ZarrLayout,
+    get_selection_slices,
     iterate_cells,
     make_selection,
     read_shard_index,
 )
-from reorder.protocol.grid import Region, is_empty_region
+from reorder.primitives.pins import compute_chunk_digest
+from reorder.protocol.grid import Region, get_region_slices, is_empty_region
 
 MAX_SHARD_READ_BYTES = 16 << 20
 """Adjacent chunks of a shard are read with one call, up to this size."""
@@ -64,16 +66,19 @@ class ZarrSource:
 
     def check_region(self, region: Region) -> None:
         """Raise SourceChangedError if reading region would."""
-        self.snapshot.read_files((name, lambda file: None) for name in self._iterate_names(region))
+        if self.snapshot.pins is None:
+            self.snapshot.read_files((name, lambda file: None) for name in self.iterate_names(region))
+        else:
+            self[get_region_slices(region)]
 
     def identify_region(self, region: Region) -> object:
         """See input_keys.IdentifiableSource. Only a directory is identified apart from its opening."""
         if not isinstance(self.snapshot, DirectorySnapshot):
             return None
-        states = self.snapshot.read_states(self._iterate_names(region))
+        states = self.snapshot.read_states(self.iterate_names(region))
         return self.path, self.layout, self.allows_absent_chunks, self.released_boxes, states
 
-    def _iterate_names(self, region: Region) -> Iterator[str]:
+    def iterate_names(self, region: Region) -> Iterator[str]:
         for cell in iterate_cells(make_selection(region), self.layout.file_shape):
             if not self._is_released(cell):
                 yield self.layout.key_format.format(*cell.position)
@@ -102,15 +107,55 @@ class ZarrSource:
         )
 
     def _read_selection(self, selection: Selection, out: NDArray[Any]) -> None:
+        pins, digests, absent_labels = self.snapshot.pins, dict[str, int](), list[str]()
+        read_file = (
+            self._read_file if pins is None else partial(self._read_pinned_file, digests, absent_labels)
+        )
+
         def iterate_reads() -> Iterator[FileRead]:
             for cell in iterate_cells(selection, self.layout.file_shape):
                 if self.released_boxes and self._is_released(cell):
                     out[cell.outer_key] = self.layout.fill_value
                 else:
                     name = self.layout.key_format.format(*cell.position)
-                    yield name, partial(self._read_file, name, cell, out)
+                    yield name, partial(read_file, name, cell, out)
 
         self.snapshot.read_files(iterate_reads())
+        if pins is not None:
+            pins.check_digests(dict(sorted(digests.items())), absent_labels)
+
+    def _read_pinned_file(
+        self,
+        digests: dict[str, int],
+        absent_labels: list[str],
+        name: str,
+        cell: Cell,
+        out: NDArray[Any],
+        file: ChunkFile | None,
+    ) -> None:
+        """Decode whole chunks, and add their digests. A store need not encode equal values to equal bytes.
+
+        The elements beyond the opened shape are omitted, because an append changes them.
+        """
+        layout, lengths, box = self.layout, [], []
+        for axis, (index, indices) in enumerate(zip(cell.position, cell.inner_selection, strict=True)):
+            start, stop = layout.get_file_range(axis, index, index)
+            lengths.append(length := layout.chunk_shape[axis] if layout.is_sharded else stop - start)
+            first, last = indices[0] // length, indices[-1] // length
+            box.append(range(first * length, min(stop - start, (last + 1) * length)))
+        is_whole = tuple(box) == cell.inner_selection
+        values = out[cell.outer_key] if is_whole else np.empty(list(map(len, box)), layout.dtype)
+        self._read_file(name, Cell(cell.position, tuple(box), ...), values, file)
+        for position, _, key in iterate_cells(tuple(box), tuple(lengths)):
+            label = f"{name}, chunk {position}" if layout.is_sharded else name
+            digests[label] = compute_chunk_digest(values[key])
+            absent_labels += [label] if file is None else []
+        if not is_whole:
+            pairs = zip(cell.inner_selection, box, strict=True)
+            selection = [
+                range(item.start - outer.start, item.stop - outer.start, item.step) for item, outer in pairs
+            ]
+            out[cell.outer_key] = values[get_selection_slices(tuple(selection))]
 
     def _read_file(self, name: str, cell: Cell, out: NDArray[Any], file: ChunkFile | None) -> None:
         layout, out = self.layout, out[cell.outer_key]

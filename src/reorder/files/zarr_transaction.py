@@ -201,16 +201,16 @@ class ZarrTransaction:
 
     def _open_old_values(self, target: zarr.Array[Any], layout: ZarrLayout, region: Region) -> Source:
         snapshot = make_source(zarr.open_array(self._area.target, path=target.path, mode="r")).snapshot
-        names = [
-            layout.key_format.format(*position)
-            for position, inner, _ in iterate_cells(make_selection(region), layout.file_shape)
-            if tuple(map(len, inner))
-            != get_region_shape(
-                tuple(layout.get_file_range(axis, index, index) for axis, index in enumerate(position))
+        regions = []
+        for position, inner, _ in iterate_cells(make_selection(region), layout.file_shape):
+            file_region = tuple(
+                layout.get_file_range(axis, index, index) for axis, index in enumerate(position)
             )
-        ]
-        self._partly_written_files.append(PartlyWrittenFiles(snapshot, names))
-        payload = pack_source(ZarrSource(snapshot, layout))
+            if tuple(map(len, inner)) != get_region_shape(file_region):
+                regions.append(file_region)
+        source = ZarrSource(snapshot, layout)
+        self._partly_written_files.append(PartlyWrittenFiles(source, regions))
+        payload = pack_source(source)
         return Source(
             layout.shape,
             encode_dtype(layout.dtype),

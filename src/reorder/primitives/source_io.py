@@ -14,6 +14,7 @@ class ReadCounter:
         self._byte_count = 0
         self.has_unverified_read = False
         """Set by a source that cannot prove that its values are those of its opening."""
+        self.pinned_read_count = 0
 
     def add_bytes(self, byte_count: int) -> None:
         with self._lock:

@@ -64,7 +64,7 @@ def create_from_array(data: Any, chunks: Any) -> Any:
     dtype = data.dtype.newbyteorder("=")
     tiles = normalize_chunks(chunks, data.shape, dtype)
     with combine_clock_waits():
-        reader, stored_chunks = make_reader_source(data)
+        reader, stored_chunks = make_reader_source(data, tiles)
     is_verified = getattr(reader, "detects_changes", False)
     source = Source(
         tuple(data.shape), encode_dtype(dtype), pack_source(reader), stored_chunks or tiles, is_verified

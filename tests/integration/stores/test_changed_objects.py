@@ -4,8 +4,6 @@ import functools
 import http.server
 import shutil
 import threading
-import time
-import types
 
 import numpy as np
 import pytest
@@ -15,7 +13,6 @@ import zarr
 
 import reorder as ro
 from reorder.errors import CorruptSourceError, SourceChangedError
-from reorder.files.object_store import snapshots
 from reorder.files.object_store.fsspec_clients import S3Client
 from tests.integration.stores.s3_requests import SECRET, VALUES
 
@@ -59,10 +56,7 @@ def test_changed_netcdf_object_is_named(url, options):
 
 
 @pytest.mark.long
-def test_changes_are_detected_without_a_listing(tmp_path, monkeypatch):
-    monkeypatch.setattr(
-        snapshots, "time", types.SimpleNamespace(time=lambda: time.time() + 600, sleep=time.sleep)
-    )
+def test_changes_are_detected_without_a_listing(tmp_path):
     stored = zarr.create_array(tmp_path, shape=(12, 6), dtype=float, chunks=(4, 6))
     stored[:8] = VALUES
     handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=tmp_path)

@@ -12,10 +12,7 @@ from reorder.files.object_store.fsspec_clients import S3Client
 pytestmark = [pytest.mark.long, pytest.mark.filterwarnings("ignore::UserWarning")]
 
 
-_NO_DIGESTS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="above 1,024 chunks")
-
-
-@pytest.mark.parametrize("chunk_count", [1, pytest.param(1025, marks=_NO_DIGESTS)])
+@pytest.mark.parametrize("chunk_count", [1, 1025])
 def test_changed_object_behind_a_virtual_chunk_is_detected(url, options, tmp_path, chunk_count):
     icechunk, file_system = pytest.importorskip("icechunk"), s3fs.S3FileSystem(**options)
     settings = {"region": "us-east-1", "endpoint_url": options["endpoint_url"]}
@@ -46,6 +43,7 @@ def test_large_archive_that_is_chunked_later_sees_only_its_own_updates(url, opti
     stored = zarr.create_array(url, name="t", storage_options=options, **layout)
     stored[:2] = 1
     opened = xr.open_zarr(url, chunks=None, consolidated=False, storage_options=options)
+    assert opened.t[:1].chunk().sum().item() == 1
     stored[0] = 2
     assert opened.t[1:3].chunk().sum().item() == 1
     with pytest.raises(ro.SourceChangedError, match="c/0 was modified"):
@@ -54,17 +52,14 @@ def test_large_archive_that_is_chunked_later_sees_only_its_own_updates(url, opti
     assert opened.t[9:10].chunk().sum().item() == 5
 
 
-def test_object_with_a_time_before_the_opening_is_detected_without_a_listing(url, options, monkeypatch):
+def test_changed_object_is_detected_without_a_listing(url, options, monkeypatch):
     async def refuse_listing(client, prefix):
         raise PermissionError
 
-    async def read_later_time(client, key):
-        return float("inf")
-
     stored = zarr.create_array(url, data=np.ones(4), chunks=(2,), storage_options=options)
     monkeypatch.setattr(S3Client, "list_objects", refuse_listing)
-    monkeypatch.setattr(S3Client, "read_server_time", read_later_time)
     array = ro.from_zarr(url, storage_options=options)
+    assert array.sum().item() == 4
     stored[2:] = 2
     with pytest.raises(ro.SourceChangedError, match="c/1 was modified"):
         array.compute()

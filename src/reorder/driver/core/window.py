@@ -12,6 +12,7 @@ from reorder.driver.entry import Entry, EntryState, Load, Prediction, StageRecor
 from reorder.driver.launch import Origin
 from reorder.errors import ClusterError
 from reorder.primitives.expressions import Stored, iterate_leaves
+from reorder.primitives.pins import PIN_CHANNEL, pin_registry
 from reorder.primitives.stage import encode_with_digests
 from reorder.protocol.identifiers import LaunchPosition, SequenceNumber, VersionSerial
 from reorder.protocol.messages import FIRST_TASK_KEY, LaunchSummary, TaskFault
@@ -308,6 +309,11 @@ class Window:
             tree.launches.value if self.fault is None else min(tree.launches.value, self.fault.key[0] - 1)
         )
         while self.running and self.running[0].sequence <= watermark:
+            if (entry := self.running[0]).outputs:
+                if fault := pin_registry.compare_outputs(entry.outputs, keeps_digests=not entry.runs_to_end):
+                    self._halt_after(fault)
+                    return
+                entry.outputs = [output for output in entry.outputs if output.channel != PIN_CHANNEL]
             self._complete_oldest_entry(now)
 
     def _complete_oldest_entry(self, now: float) -> None:
@@ -355,7 +361,11 @@ class Window:
             or self.running[0].sequence != self.fault.key[0]
         ):
             return None
-        return self.fault if self.dispatcher.tree.launches.value >= self.fault.key[0] else None
+        if self.dispatcher.tree.launches.value < self.fault.key[0]:
+            return None
+        # The changed values of a pinned source may have caused the fault.
+        outputs = (output for output in self.running[0].outputs if output.key <= self.fault.key)
+        return pin_registry.compare_outputs(outputs, keeps_digests=False) or self.fault
 
     def _squash_from(self, entry: Entry) -> None:
         self.dispatcher.squash_after((entry.sequence, -1, -1))

@@ -21,7 +21,6 @@ from reorder.files.object_store.fsspec_clients import (
     ZipMemberClient,
 )
 from reorder.files.object_store.references import ReferenceClient
-from reorder.files.object_store.server_clock import find_obstore_endpoint, read_date_header
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient, make_object_info
 from reorder.files.object_store.tar_members import serialize_tar_reads
 from reorder.files.posix.fingerprints import get_file_state
@@ -112,13 +111,6 @@ class ObstoreClient(StoreClient):
     async def read_version(self, key: str) -> str:
         with _translate_obstore_errors():
             return make_object_info(await self.store.store.head_async(key)).version
-
-    async def read_modification_time(self, key: str) -> float | None:
-        return float((await self.store.store.head_async(key))["last_modified"].timestamp())
-
-    async def read_server_time(self, key: str) -> float | None:
-        endpoint = find_obstore_endpoint(self.store.store)
-        return await read_date_header(endpoint) if endpoint else None
 
     async def copy_object(self, source_key: str, destination_key: str) -> None:
         if not self.has_server_copies:

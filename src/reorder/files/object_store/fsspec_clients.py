@@ -1,13 +1,10 @@
 """The clients of stores on an fsspec file system."""
 
-import asyncio
 import errno
 import posixpath
 import secrets
 from collections.abc import Collection, Hashable, Mapping
 from contextlib import suppress
-from datetime import datetime
-from email.utils import parsedate_to_datetime
 from functools import lru_cache
 from importlib import import_module
 from typing import Any
@@ -19,7 +16,6 @@ from zarr.storage import FsspecStore
 from reorder.files.backend_source import ReaderIdentity, identify_reader
 from reorder.files.locations import get_protocols, is_cache, join_key
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_concurrently, wait_for
-from reorder.files.object_store.server_clock import read_date_header
 from reorder.files.object_store.store_client import (
     ObjectInfo,
     StoreClient,
@@ -98,29 +94,10 @@ class FsspecClient(StoreClient):
             if path.startswith(root) and not path.endswith("/")
         }
 
-    async def _read_fields(self, key: str) -> Any:
+    async def read_version(self, key: str) -> str:
         self.invalidate_cache()
         with translate_transient_errors(path := self._get_path(key)):
-            return await self.store.fs._info(path)
-
-    async def read_version(self, key: str) -> str:
-        return make_object_info(await self._read_fields(key)).version
-
-    async def read_modification_time(self, key: str) -> float | None:
-        fields = await self._read_fields(key)
-        return _parse_date(
-            fields.get("LastModified") or fields.get("Last-Modified") or fields.get("last_modified")
-        )
-
-    async def read_server_time(self, key: str) -> float | None:
-        file_system = self.store.fs
-        if is_cache(file_system) and file_system.fs.async_impl and file_system.fs.asynchronous:
-            return await FsspecClient(FsspecStore(file_system.fs, path=self.store.path)).read_server_time(key)
-        if "abfs" in get_protocols(self.store):
-            return await read_date_header(file_system.service_client.url)
-        if "http" not in get_protocols(self.store):
-            return None
-        return await read_http_server_time(file_system, self._get_path(key))
+            return make_object_info(await self.store.fs._info(path)).version
 
     async def read_object(self, key: str, byte_range: ByteRequest | None = None) -> bytes | None:
         serialize_tar_reads()
@@ -135,6 +112,11 @@ class ArchiveMemberClient(FsspecClient):
     def _file_system(self) -> Any:
         return getattr(self.store.fs, "sync_fs", self.store.fs)
 
+    @property
+    def has_complete_versions(self) -> bool:  # type: ignore[override]
+        """A process keeps the directory of the archive, and only a local archive has a fingerprint."""
+        return type(getattr(self._file_system.of, "fs", None)).__name__ == "LocalFileSystem"
+
     async def read_object(self, key: str, byte_range: ByteRequest | None = None) -> bytes | None:
         # fsspec publishes its index of the members before it is complete, so the event loop builds it first.
         with suppress(FileNotFoundError):
@@ -143,29 +125,15 @@ class ArchiveMemberClient(FsspecClient):
 
 
 class ZipMemberClient(ArchiveMemberClient):
-    """The version of a member is its CRC, and over HTTP also the ETag of the archive.
-
-    A process keeps the directory of the archive, and reading a part of a member does not verify its CRC.
-    """
-
-    async def _read_archive_etag(self) -> str:
-        archive = self._file_system.of
-        if type(getattr(archive, "fs", None)).__name__ != "HTTPFileSystem":
-            return ""
-        with translate_transient_errors(archive.path):
-            return str((await asyncio.to_thread(archive.fs.info, archive.path)).get("ETag", ""))
-
-    def _make_version(self, key: str, etag: str) -> str:
-        return f"{self._file_system.info(self._get_path(key)).get('CRC')} {etag}"
+    """The version of a member is its CRC."""
 
     async def read_version(self, key: str) -> str:
-        return self._make_version(key, await self._read_archive_etag())
+        return str(self._file_system.info(self._get_path(key)).get("CRC"))
 
     async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
-        objects, etag = await super().list_objects(prefix), await self._read_archive_etag()
         return {
-            name: info._replace(version=self._make_version(join_key(prefix, name), etag))
-            for name, info in objects.items()
+            name: info._replace(version=await self.read_version(join_key(prefix, name)))
+            for name, info in (await super().list_objects(prefix)).items()
         }
 
 
@@ -214,15 +182,6 @@ class GcsClient(FsspecClient):
     async def read_version(self, key: str) -> str:
         fields = await self._call_service("GET", "b/{}/o/{}", *self._split_key(key), json_out=True)
         return str(fields["generation"])
-
-    async def read_modification_time(self, key: str) -> float | None:
-        fields = await self._call_service("GET", "b/{}/o/{}", *self._split_key(key), json_out=True)
-        # The time of the server is known only in whole seconds.
-        return float(int(datetime.fromisoformat(fields["updated"]).timestamp()))
-
-    async def read_server_time(self, key: str) -> float | None:
-        headers, _ = await self._call_service("GET", "b/{}/o/{}", *self._split_key(key))
-        return _parse_date(headers.get("Date"))
 
     async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
         bucket, root = self._split_key(prefix)
@@ -311,10 +270,6 @@ class S3Client(FsspecClient):
 
     async def read_version(self, key: str) -> str:
         return make_object_info(await self._call_object("head_object", key)).version
-
-    async def read_server_time(self, key: str) -> float | None:
-        response = await self._call_object("head_object", key)
-        return _parse_date(response["ResponseMetadata"]["HTTPHeaders"].get("date"))
 
     async def delete_objects(self, keys: Collection[str]) -> None:
         await self._delete_batches({key: {} for key in keys})
@@ -473,17 +428,6 @@ def make_s3_task_options(options: Mapping[str, Any]) -> dict[str, Any]:
         frozen = wait_for(credentials.get_frozen_credentials())
         task_options.update(key=frozen.access_key, secret=frozen.secret_key, token=frozen.token)
     return task_options
-
-
-async def read_http_server_time(file_system: Any, url: str) -> float | None:
-    """Return the Date header of a response for url. file_system is an HTTPFileSystem."""
-    session = await file_system.set_session()
-    async with session.get(file_system.encode_url(url), **file_system.kwargs) as response:
-        return _parse_date(response.headers.get("Date"))
-
-
-def _parse_date(date: datetime | str | None) -> float | None:
-    return (parsedate_to_datetime(date) if isinstance(date, str) else date).timestamp() if date else None
 
 
 @lru_cache(maxsize=8)

@@ -55,6 +55,8 @@ class ReferenceClient(FsspecClient):
         protocol, _, path = url.rpartition("://")
         if protocol in ("", "file"):
             return str(get_file_state(path)[1:]) if url else "inline"
+        if protocol in ("http", "https"):
+            return ""  # The mirrors behind one URL have their own ETags and times.
         (file_system := self._file_system.fss[protocol]).invalidate_cache(url)
         return make_object_info(await file_system._info(url)).version
 

@@ -4,14 +4,10 @@ The libraries below the store handle credentials and retries.
 """
 
 import asyncio
-import re
 from collections.abc import Collection, Hashable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 
-import numpy as np
-import xxhash
 from zarr.abc.store import ByteRequest, Store
 from zarr.core.buffer import default_buffer_prototype
 from zarr.core.buffer.cpu import Buffer
@@ -21,7 +17,6 @@ from reorder.files.backend_source import ReaderIdentity, identify_reader
 from reorder.files.locations import join_key
 from reorder.files.object_store.event_loop import run_all, run_concurrently
 from reorder.files.zarr_keys import NODE_METADATA_NAMES, is_foreign_entry
-from reorder.files.zarr_layout import ZarrLayout
 from reorder.primitives.public_pickles import remove_credentials
 
 _VERSION_FIELDS = ("ETag", "etag", "e_tag", "generation", "mtime", "last_modified", "Last-Modified")
@@ -87,6 +82,8 @@ class StoreClient:
     """Whether copy_object is one request, which fails once its source is gone."""
     has_unique_versions = False
     """Whether no version recurs, and the service checks the condition of delete_versions."""
+    has_complete_versions = True
+    """Whether every change of an object changes the version that list_objects has returned for it."""
 
     def __init__(self, store: Store) -> None:
         self.store = store
@@ -163,14 +160,6 @@ class StoreClient:
         """Raise FileNotFoundError if the store reports that the object is absent."""
         return ""
 
-    async def read_modification_time(self, key: str) -> float | None:
-        """Return None if the store does not tell, and raise FileNotFoundError like read_version."""
-        return None
-
-    async def read_server_time(self, key: str) -> float | None:
-        """Return the time of the clock that sets modification times, or None if the store does not tell."""
-        return None
-
     async def delete_versions(self, versions: Mapping[str, str]) -> None:
         """Delete each object that still has its version. Here the check is a separate request."""
 
@@ -243,39 +232,3 @@ class StoreClient:
 
     async def abort_upload(self, key: str, upload: Upload) -> None:
         """Has no effect on an upload that was completed."""
-
-
-class DigestClient(StoreClient):
-    """For a store without versions. The version of a chunk is the digest of its values."""
-
-    def __init__(self, store: Store, layout: ZarrLayout) -> None:
-        super().__init__(store)
-        self._layout = layout
-
-    def _compute_digest(self, key: str, data: bytes) -> str:
-        """A store that encodes on demand need not repeat its bytes: the header of gzip holds the time."""
-        # Structures and long doubles have padding, which decoding need not initialize.
-        if not (layout := self._layout).is_sharded and layout.dtype.char not in "VgG":
-            position = tuple(map(int, re.findall(r"\d+", key)[::-1][: len(layout.shape)][::-1]))
-            values = np.zeros(shape := layout.get_file_shape(position), layout.dtype)
-            # The error of a corrupt chunk belongs to the launch that reads it.
-            with suppress(Exception):
-                layout.codec.decode_into(data, shape, tuple(map(range, shape)), values)
-                data = values.tobytes()
-        return xxhash.xxh3_128_hexdigest(data)
-
-    async def read_with_version(
-        self, key: str, byte_range: ByteRequest | None
-    ) -> tuple[bytes | None, str | None]:
-        data = await self.read_object(key, byte_range)
-        if data is None or byte_range:
-            return data, None
-        # A codec of zarr-python waits for the event loop, and for the threads of its default executor.
-        future = (pool := ThreadPoolExecutor(1)).submit(self._compute_digest, key, data)
-        pool.shutdown(wait=False)
-        return data, await asyncio.wrap_future(future)
-
-    async def read_version(self, key: str) -> str:
-        if (version := (await self.read_with_version(key, None))[1]) is None:
-            raise FileNotFoundError(key)
-        return version

@@ -240,6 +240,10 @@ def _is_network_mount(device: int) -> bool:
     return any(item.device == device and item.is_network for item in _list_mounts())
 
 
+def is_network_path(path: str) -> bool:
+    return _is_network_mount(read_status(path).st_dev)
+
+
 def _find_latest_changes(directory: str, max_entry_count: float) -> tuple[dict[int, int], bool]:
     """Return the latest ctime by device at or below directory, and whether all entries were examined.
 

@@ -69,6 +69,10 @@ class DirectorySnapshot:
     def detects_changes(self) -> bool:
         return True
 
+    @property
+    def pins(self) -> None:
+        return None
+
     def read_files(self, reads: Iterable[FileRead]) -> None:
         with report_removal(self.path):
             self._read_and_check_files(reads)

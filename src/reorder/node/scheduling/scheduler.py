@@ -423,6 +423,8 @@ class Scheduler:
     def _handle_result(self, task: BlockTask | Subtask, result: TaskResult) -> None:
         table = self._table
         if (fault := find_result_fault(task, result)) is not None:
+            for channel, data in result.outputs:
+                table.reporter.report_output(task, channel, data)
             table.fail_task(task, fault)
             return
         for tile, detail in result.failures:

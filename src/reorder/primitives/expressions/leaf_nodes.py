@@ -12,6 +12,7 @@ from reorder.primitives.expressions.base_nodes import Node, Reader, TypedNode
 from reorder.primitives.payload import Payload
 from reorder.primitives.phase_timers import read_timer
 from reorder.primitives.regions import slice_array
+from reorder.primitives.source_io import read_counter
 from reorder.primitives.time_casts import convert_decoded
 from reorder.protocol.grid import (
     Grid,
@@ -79,11 +80,13 @@ class Source(TypedNode):
         """The values must not be written."""
         if (values := self._find_cached_values(region)) is not None:
             return values
+        pinned_read_count = read_counter.pinned_read_count
         with read_timer:
             values = convert_decoded(self.source.load()[get_region_slices(region)], self.dtype)
         if values.shape != get_region_shape(region):
             raise ValueError(f"source returned shape={values.shape} for region={region}")
-        if self._is_cacheable(region):
+        # Only a read can tell whether a pinned source has changed.
+        if self._is_cacheable(region) and read_counter.pinned_read_count == pinned_read_count:
             decoded_cache.add_values(self.source.data, region, values)
         return values
 

@@ -8,13 +8,10 @@ import io
 import os
 import pickle
 import re
-import secrets
-import time
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
-from email.utils import formatdate, mktime_tz, parsedate_tz
 from importlib import import_module
 from typing import Any
 
@@ -28,19 +25,17 @@ from reorder.files.backend_source import BackendSource, ReaderIdentity, capture_
 from reorder.files.captured_reader import CapturedReader
 from reorder.files.decoding import DecodedSource
 from reorder.files.gdal_options import capture_gdal_credentials, capture_gdal_options
-from reorder.files.generated_responses import MAX_GENERATION_SECONDS, probe_response
 from reorder.files.hdf5_chunks import has_known_filters
 from reorder.files.hdf5_sources import add_source_files
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
 from reorder.files.object_store.credentials import capture_user_object, pack_source
-from reorder.files.object_store.fsspec_clients import read_http_server_time
 from reorder.files.object_store.store_client import (
     ObjectInfo,
-    ServiceUnavailableError,
     make_object_info,
     translate_transient_errors,
 )
 from reorder.files.opened_arrays import get_opened_source
+from reorder.files.pinned_source import PinnedOpening, PinnedSource
 from reorder.files.posix.fingerprints import FileFingerprint, make_change_error, take_fingerprint
 from reorder.files.reader_conversion import (
     FINGERPRINT_ATTRIBUTE,
@@ -55,14 +50,20 @@ from reorder.files.zarr_opening import is_readable_by_tasks
 from reorder.files.zarr_source import ZarrSource
 from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.source_io import read_counter
-from reorder.protocol.grid import Grid
+from reorder.primitives.tiling import make_single_tile
+from reorder.protocol.grid import Grid, get_grid_shape
 
 _IDENTITY_ATTRIBUTE = "_reorder_identity"
 """Of the array of another library's backend."""
 _INFO_ATTRIBUTE = "_reorder_object_info"
 """Of the file manager of a remote NetCDF file, and of its arrays, because a copy of the manager lacks it."""
 _BYTE_RANGE_URL_PATTERN = re.compile(r"(https?://[^#]*)#.*\bbytes\b.*")
-_MAX_CLOCK_SKEW_SECONDS = 24 * 3600
+_OPENING_ATTRIBUTE = "_reorder_opening"
+"""Of the array of any backend, or of its file manager."""
+_FINGERPRINTED_ENGINES = ("cfgrib.", "rioxarray.")
+"""All local inputs of their readers are known."""
+_MIN_CELL_ELEMENTS, _MIN_SERVER_CELL_ELEMENTS = 1 << 16, 1 << 12
+"""A pin takes 16 bytes per cell, but OPeNDAP sends a whole cell for each selected element."""
 
 PRIVATE_ATTRIBUTES = [
     "xarray.backends:CachingFileManager._args",
@@ -103,9 +104,7 @@ class IdentifiedArray(BackendArray):
 class DirectZarrArray(BackendArray):
     """Takes the place of a backend below lazy indexing or decoding that reader_conversion does not know."""
 
-    def __init__(
-        self, source: ZarrSource | NetcdfSource, shape: tuple[int, ...], dtype: np.dtype[Any]
-    ) -> None:
+    def __init__(self, source: Any, shape: tuple[int, ...], dtype: np.dtype[Any]) -> None:
         self.source = source
         self.shape = shape
         self.dtype = dtype
@@ -170,8 +169,9 @@ class FileObjectSource:
     file_system: Any
     file_path: str
     opened_info: ObjectInfo
-    token: bytes = b""
-    """Unique if opened_info has no version."""
+    """If it has no version, reader is pinned."""
+    is_reopened: bool = False
+    """Whether reader caches parts of a file without a version, and must not combine them with newer ones."""
 
     @property
     def path(self) -> str:
@@ -187,19 +187,29 @@ class FileObjectSource:
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         try:
-            values = np.asarray(self.reader[slices])
+            values = np.asarray((self._get_current_reader() if self.is_reopened else self.reader)[slices])
         finally:
             self.check_version()
         read_counter.add_bytes(values.nbytes)
         return values
 
-    def check_version(self) -> None:
+    def _get_current_reader(self) -> Any:
+        """An equal ETag or time keeps the copy of reader. A mirror's other ETag costs only a new opening."""
+        validator = self._read_info().version
+        if not validator or vars(self).get("_validator") != validator:
+            vars(self).update(_current_reader=copy.deepcopy(self.reader), _validator=validator)
+        return vars(self)["_current_reader"]
+
+    def _read_info(self) -> ObjectInfo:
         self.file_system.invalidate_cache(self.file_path)
         try:
             with translate_transient_errors(self.file_path):
-                size, version = make_object_info(self.file_system.info(self.file_path))
+                return make_object_info(self.file_system.info(self.file_path))
         except FileNotFoundError:
             raise make_change_error(self.path, exists=False) from None
+
+    def check_version(self) -> None:
+        size, version = self._read_info()
         if size != self.opened_info.size or self.opened_info.version not in ("", version):
             raise make_change_error(self.path, exists=True)
         read_counter.has_unverified_read |= not self.opened_info.version
@@ -248,6 +258,7 @@ def record_identity(reader: Any) -> None:
     if isinstance(backend, BackendArray) and not is_xarray_object(backend):
         if wrappers and not hasattr(backend, "__dict__"):
             wrappers[-1].array = backend = IdentifiedArray(backend)
+        _get_pinned_opening(backend)
         # A backend that cannot be pickled is loaded.
         with suppress(Exception):
             if _IDENTITY_ATTRIBUTE not in vars(backend):
@@ -256,19 +267,38 @@ def record_identity(reader: Any) -> None:
         record_object_info(backend)
 
 
+def _get_pinned_opening(backend: Any) -> PinnedOpening:
+    name, holder = _OPENING_ATTRIBUTE, backend
+    if not hasattr(backend, "__dict__"):  # The array of the netcdf4 engine has slots.
+        group = getattr(getattr(backend, "datastore", None), "_group", "")
+        name, holder = f"{name} {group}/{getattr(backend, 'variable_name', '')}", _find_file(backend)[0]
+    attributes = getattr(holder, "__dict__", {})
+    if not isinstance(opening := attributes.get(name), PinnedOpening):
+        opening = attributes[name] = PinnedOpening()
+    return opening
+
+
+def pin_backend(backend: Any, source: Any, tiles: Grid | None = None) -> PinnedSource:
+    """source reads the values of backend. The first call for an opening divides tiles into its cells."""
+    opened = _find_file(backend)[1]
+    path = opened if isinstance(opened, str) else getattr(opened, "path", type(backend).__name__)
+    name = f"{remove_credentials(str(path))} {getattr(backend, 'variable_name', '')}"
+    if tiles is None or get_grid_shape(tiles) != tuple(backend.shape):
+        tiles = make_single_tile(tuple(backend.shape))
+    element_count = _MIN_SERVER_CELL_ELEMENTS if is_xarray_object(backend) else _MIN_CELL_ELEMENTS
+    return _get_pinned_opening(backend).pin_source(source, name, tiles, element_count)
+
+
 def record_object_info(backend: Any) -> None:
     """Record the version of the file of backend, if fsspec can request it."""
     manager, opened = _find_file(backend)
-    try:
+    # The request fails if only netCDF-C has the credentials. The file is then pinned.
+    with suppress(Exception):
         if location := _locate_object(manager, opened):
             if _INFO_ATTRIBUTE not in vars(manager):
                 vars(manager)[_INFO_ATTRIBUTE] = None  # A failed request is not repeated for each variable.
                 vars(manager)[_INFO_ATTRIBUTE] = _read_object_info(opened, *location)
             vars(backend).setdefault(_INFO_ATTRIBUTE, vars(manager)[_INFO_ATTRIBUTE])
-    except Exception as error:
-        # Any other error may be permanent, as when only netCDF-C has the credentials.
-        if isinstance(error, ServiceUnavailableError):
-            raise
 
 
 def get_object_info(backend: Any) -> ObjectInfo | None:
@@ -278,7 +308,7 @@ def get_object_info(backend: Any) -> ObjectInfo | None:
 def check_object_version(backend: Any) -> None:
     """Raise if the file of backend differs from the version that record_object_info has recorded."""
     info = get_object_info(backend)
-    if info and info.version and (location := _locate_object(*_find_file(backend))):
+    if info and (location := _locate_object(*_find_file(backend))):
         FileObjectSource(backend, *location, info).check_version()
 
 
@@ -297,32 +327,14 @@ def _locate_object(manager: Any, opened: Any) -> tuple[Any, str] | None:
     return (opened.fs, opened.path) if hasattr(opened, "fs") and hasattr(opened, "path") else None
 
 
-def _read_response_date(file_system: Any, path: str, version: str) -> str:
-    """fsspec omits Date. Use the client's clock, unless skew can explain its difference from version."""
-    if type(file_system).__name__ == "HTTPFileSystem" and (modified := parsedate_tz(version)):
-        with suppress(Exception):
-            if MAX_GENERATION_SECONDS / 2 < abs(time.time() - mktime_tz(modified)) < _MAX_CLOCK_SKEW_SECONDS:
-                run_coroutine = import_module("fsspec.asyn").sync
-                return formatdate(run_coroutine(file_system.loop, read_http_server_time, file_system, path))
-    return formatdate()
-
-
 def _read_object_info(opened: Any, file_system: Any, path: str) -> ObjectInfo:
     info = make_object_info(getattr(opened, "details", None) or {})
-    if info.version:
-        return info
-
-    def read_headers() -> dict[str, Any]:
+    if not info.version:
         file_system.invalidate_cache(path)
         with translate_transient_errors(path):
-            fields = file_system.info(path)
-        version = make_object_info(fields).version
-        return {**fields, "last-modified": version, "date": _read_response_date(file_system, path, version)}
-
-    # The details of an HTTP file hold only its size.
-    fields, is_generated = probe_response(read_headers)
-    info = make_object_info(fields)
-    return info._replace(version="") if is_generated else info
+            info = make_object_info(file_system.info(path))
+    # The mirrors behind one URL have their own ETags and times, and a generated response has new ones.
+    return info._replace(version="") if path.startswith(("http://", "https://")) else info
 
 
 def _find_file(backend: Any) -> tuple[Any, Any]:
@@ -334,7 +346,7 @@ def _find_file(backend: Any) -> tuple[Any, Any]:
     return manager, next(iter(getattr(manager, "_args", ())), None)
 
 
-def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
+def make_reader_source(reader: Any, tiles: Grid | None = None) -> tuple[object, Grid | None]:
     """Return the source for a reader for which is_file_reader holds, and its stored chunks if known."""
     *wrappers, backend = get_wrapper_chain(reader)
     if (stored := find_zarr_array(backend)) is not None:
@@ -342,14 +354,17 @@ def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
     datastore = getattr(backend, "datastore", None)
     manager, path = _find_file(backend)
     if location := _locate_object(manager, path):
-        return _make_file_object_source(_convert_reader(reader), backend, *location), None
+        return _make_file_object_source(reader, tiles, backend, *location), None
     if (
         not is_xarray_object(backend)
         or not isinstance(path, str)
         or not os.path.isabs(path)
         or os.path.isdir(path)
     ):
-        return _make_backend_source(_convert_reader(reader), backend, manager, path), None
+        identity = get_recorded_identity(backend) or identify_reader(backend)
+        is_pinned = not _has_fingerprinted_inputs(backend, identity)
+        converted = _pin_reader(reader, tiles) if is_pinned else _convert_reader(reader)
+        return _make_backend_source(converted, identity, backend, manager, path), None
     fingerprint = _take_opened_fingerprint(manager, path)
     name = getattr(backend, "variable_name", "")
     variable_path = os.path.join("/", getattr(datastore, "_group", None) or "", name)
@@ -373,19 +388,32 @@ def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
     return _wrap_source(source, get_netcdf_chunks(backend.shape, chunk_shape), wrappers, backend)
 
 
-def _make_file_object_source(reader: Any, backend: Any, file_system: Any, path: str) -> object:
+def _has_fingerprinted_inputs(backend: Any, identity: ReaderIdentity) -> bool:
+    options = getattr(_find_file(backend)[0], "_kwargs", None) or {}
+    is_local = bool(identity.fingerprints) and not (identity.remote_raster or options.get("opener"))
+    return is_local and type(backend).__module__.startswith(_FINGERPRINTED_ENGINES)
+
+
+def _make_file_object_source(
+    reader: Any, tiles: Grid | None, backend: Any, file_system: Any, path: str
+) -> object:
     manager, opened = _find_file(backend)
     info = get_object_info(backend) or get_object_info(manager)
     if isinstance(opened, str):
-        # The request of fsspec fails if only netCDF-C has the credentials.
-        reader = FileObjectSource(reader, file_system, path, info) if info and info.version else reader
-        return _make_backend_source(reader, backend, manager, opened)
+        # A raster may have further files.
+        reader = _pin_reader(reader, tiles)
+        reader = FileObjectSource(reader, file_system, path, info) if info else reader
+        identity = get_recorded_identity(backend) or identify_reader(backend)
+        return _make_backend_source(reader, identity, backend, manager, opened)
     info = info or _read_object_info(opened, file_system, path)
-    return FileObjectSource(reader, file_system, path, info, b"" if info.version else secrets.token_bytes(16))
+    if info.version:
+        return FileObjectSource(_convert_reader(reader), file_system, path, info)
+    return FileObjectSource(_pin_reader(reader, tiles), file_system, path, info, is_reopened=True)
 
 
-def _make_backend_source(reader: Any, backend: Any, manager: Any, path: Any) -> BackendSource:
-    identity = get_recorded_identity(backend) or identify_reader(backend)
+def _make_backend_source(
+    reader: Any, identity: ReaderIdentity, backend: Any, manager: Any, path: Any
+) -> BackendSource:
     if (fingerprint := getattr(manager, FINGERPRINT_ATTRIBUTE, None)) is not None:
         identity = identity._replace(fingerprints=(fingerprint, *identity.fingerprints))
     manager = manager if isinstance(path, str | os.PathLike) else None
@@ -412,10 +440,21 @@ def _wrap_source(
     if reader is source or (type(reader) is DecodedSource and reader.source is source):
         return reader, chunks
     if reader is None:
-        reader = DirectZarrArray(source, backend.shape, backend.dtype)
-        for wrapper in map(copy.copy, reversed(wrappers)):
-            wrapper.array, reader = reader, wrapper
+        reader = _copy_wrappers(wrappers, source, backend)
     return ReaderSource(reader, source.path, source.detects_changes), None
+
+
+def _copy_wrappers(wrappers: list[Any], source: Any, backend: Any) -> Any:
+    reader = DirectZarrArray(source, backend.shape, backend.dtype)
+    for wrapper in map(copy.copy, reversed(wrappers)):
+        wrapper.array, reader = reader, wrapper
+    return reader
+
+
+def _pin_reader(reader: Any, tiles: Grid | None) -> Any:
+    *wrappers, backend = get_wrapper_chain(reader)
+    source = pin_backend(backend, convert_backend(backend), tiles)
+    return convert_wrappers(wrappers, source, backend.shape) or _copy_wrappers(wrappers, source, backend)
 
 
 def _convert_reader(reader: Any) -> Any:

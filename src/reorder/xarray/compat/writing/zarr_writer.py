@@ -14,7 +14,7 @@ from reorder.errors import SourceChangedError
 from reorder.files.locations import Location, join_key, resolve_location
 from reorder.files.object_store.clients import make_client
 from reorder.files.sessions import WriteBarrier
-from reorder.files.zarr_opening import holds_same_chunks
+from reorder.files.zarr_metadata import holds_same_chunks
 from reorder.files.zarr_options import choose_storage_options
 from reorder.files.zarr_transaction import ZarrTransaction, begin_transaction, check_writable
 from reorder.xarray.compat.writing.encoding import describe_decoding

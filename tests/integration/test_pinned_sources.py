@@ -1,0 +1,130 @@
+"""A chunk of a source without versions keeps the values of its first read, or reading it raises."""
+
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+from xarray.core import indexing
+
+import reorder as ro
+from tests.integration.test_opened_versions import serve_directory
+
+pytestmark = [pytest.mark.long, pytest.mark.filterwarnings("ignore::UserWarning")]
+
+VALUES = np.arange(1.0, 71.0).reshape(10, 7)
+
+
+@pytest.fixture
+def url(tmp_path):
+    with serve_directory(tmp_path) as url:
+        yield url
+
+
+@pytest.mark.parametrize("shards", [None, (8, 6)])
+def test_selections_share_their_pins(client, tmp_path, url, shards):
+    stored = zarr.create_array(tmp_path, data=VALUES, chunks=(4, 3), shards=shards)
+    array = ro.from_zarr(url, chunks=(3, 5))
+    np.testing.assert_array_equal(array[1:7:2, 2:5].compute(), VALUES[1:7:2, 2:5])
+    stored[5, 4], stored[9, 6] = -1, -2
+    np.testing.assert_array_equal(array[:4].compute(), VALUES[:4])
+    assert array[9, 6].item() == -2
+    with pytest.raises(ro.SourceChangedError, match="was modified after it was first read"):
+        array[5].max().item()
+    stored[5, 4] = VALUES[5, 4]
+    np.testing.assert_array_equal(array[:9].compute(), VALUES[:9])
+
+
+def test_append_to_a_partial_chunk_is_no_change(client, tmp_path, url):
+    stored = zarr.create_array(tmp_path, data=np.array([1.0, 2.0, 0.0]), chunks=(2,))
+    array = ro.from_zarr(url)
+    assert array.sum().item() == 3
+    stored.append(np.ones(3))
+    assert array.compute().tolist() == [1, 2, 0]
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_new_packing_is_detected_before_the_first_read(client, tmp_path, url, zarr_format):
+    def write_dataset(scale):
+        encoding = {"t": {"dtype": "i2", "scale_factor": scale, "_FillValue": -1}}
+        dataset = xr.Dataset({"t": ("x", np.full(4, 8.0))})
+        dataset.to_zarr(tmp_path / "a", mode="w", encoding=encoding, zarr_format=zarr_format)
+
+    write_dataset(1.0)
+    opened = xr.open_zarr(f"{url}/a")
+    write_dataset(0.5)
+    with pytest.raises(ro.SourceChangedError, match="was replaced"):
+        opened.t.max().item()
+
+
+def require_positive(values):
+    if (values < 0).any():
+        raise ValueError("negative")
+    return values
+
+
+def test_failed_launches_pin_nothing(client, tmp_path, url):
+    stored = zarr.create_array(tmp_path, data=-VALUES, chunks=(5, 7))
+    (tmp_path / "c/1/0").write_bytes(b"corrupt")
+    array = ro.from_zarr(url)
+    with pytest.raises(ro.CorruptSourceError):
+        array.sum().item()
+    stored[:] = -VALUES
+    with pytest.raises(ValueError, match="negative"):
+        ro.map_blocks(require_positive, array, dtype=float).compute()
+    assert len(ro.get_fault().find_failures()) == 2
+    stored[:] = VALUES
+    np.testing.assert_array_equal(ro.map_blocks(require_positive, array, dtype=float).compute(), VALUES)
+
+
+def test_change_takes_precedence_over_the_error_that_it_causes(client, tmp_path, url):
+    stored = zarr.create_array(tmp_path, data=VALUES, chunks=(5, 7))
+    array = ro.from_zarr(url)
+    assert array.sum().item() == VALUES.sum()
+    stored[7] = -1
+    with pytest.raises(ro.SourceChangedError, match="c/1/0"):
+        ro.map_blocks(require_positive, array, dtype=float).compute()
+    with pytest.raises(ro.SourceChangedError, match="c/1/0"), np.errstate(invalid="raise"):
+        np.sqrt(array).sum().item()
+
+
+def test_change_squashes_the_later_launches_of_a_deferred_block(client, tmp_path, url):
+    stored = zarr.create_array(tmp_path, data=VALUES, chunks=(5, 7))
+    array, counter = ro.from_zarr(url), ro.zeros(4)
+    assert array.sum().item() == VALUES.sum()
+    stored[7] = -1
+    with pytest.raises(ro.SourceChangedError, match="c/1/0"), ro.deferred():
+        counter += 1
+        counter += array.max()
+        counter += 10
+    assert counter.compute().tolist() == [1] * 4
+
+
+def test_change_is_not_written(client, tmp_path, url):
+    stored = zarr.create_array(tmp_path / "source", data=VALUES, chunks=(5, 7))
+    array = ro.from_zarr(f"{url}/source")
+    assert array.sum().item() == VALUES.sum()
+    stored[7] = -1
+    with pytest.raises(ro.SourceChangedError):
+        ro.to_zarr(array + 1, tmp_path / "result")
+    assert not (tmp_path / "result").exists()
+
+
+def test_chunkings_of_an_engine_with_a_hidden_input_share_their_pins(client, tmp_path):
+    class HiddenArray(xr.backends.BackendArray):
+        def __init__(self, path):
+            self.path_parts, self.shape, self.dtype = [path[:-1], path[-1]], VALUES.shape, VALUES.dtype
+
+        def __getitem__(self, key):
+            return np.fromfile("".join(self.path_parts)).reshape(self.shape)[key.tuple]
+
+    class HiddenBackend(xr.backends.BackendEntrypoint):
+        def open_dataset(self, filename_or_obj, *, drop_variables=None):
+            return xr.Dataset({"t": (("y", "x"), indexing.LazilyIndexedArray(HiddenArray(path)))})
+
+    VALUES.tofile(path := str(tmp_path / "t.bin"))
+    opened = xr.open_dataset("name", engine=HiddenBackend)
+    np.testing.assert_array_equal(opened.t.chunk(y=4, x=3)[5:].values, VALUES[5:])
+    np.where(VALUES[8, 1] == VALUES, 0, VALUES).tofile(path)
+    np.testing.assert_array_equal(opened.t[7::-2, [5, 0]].chunk(y=1).values, VALUES[7::-2, [5, 0]])
+    with pytest.raises(ro.SourceChangedError, match=r"\[8:10, 0:3\] was modified"):
+        opened.copy(deep=True).t[::2].chunk().sum().item()
