@@ -36,6 +36,8 @@ from .client import Client as Client
 from .client import connect as connect
 from .client import deferred as deferred
 from .client import get_fault as get_fault
+from .deploy.batch.cluster import PBSCluster as PBSCluster
+from .deploy.batch.cluster import SlurmCluster as SlurmCluster
 from .deploy.local import LocalCluster as LocalCluster
 from .driver.frontend.faults import Fault as Fault
 from .driver.frontend.item_mapping import map as map

@@ -16,6 +16,7 @@ from reorder.array.core.array import Array
 from reorder.array.core.lowering import make_literal
 from reorder.array.core.reading import evaluate_on_driver
 from reorder.array.core.views import ComponentView, ReshapeView, StridedView, apply_view
+from reorder.deploy.batch.client_checks import JobMonitor, check_durable_storage, wait_for_batch_nodes
 from reorder.deploy.local import LocalCluster
 from reorder.driver.backend import ThreadBackend
 from reorder.driver.frontend import faults, publication
@@ -100,11 +101,14 @@ class Client:
                 address = self.cluster.address
             self.address = os.path.expanduser(address)
             self._connection = read_connection_file(Path(self.address))
+            wait_for_batch_nodes(self.address, self._connection, node_count=None)
             backend = ThreadBackend(self._connection, settings)
             resources.callback(backend.close)
             backend.start_thread()
             self.session = Session(backend, _create_arrays)
             resources.callback(self.session.close)
+            job_monitor = JobMonitor(self.address, self._connection, self.session.channel)
+            self.session.waiter.check_cluster = job_monitor.check_jobs
             activate_session(self.session)
             if settings.runahead:
                 self.session.runahead = RunaheadController(self.session)
@@ -166,6 +170,7 @@ class Client:
         with self.session.lock:
             self.session.raise_thread_error()
             if durable:
+                check_durable_storage(self.session)
                 make_arrays_durable(self.session, allow_references)
             else:
                 self.session.sync()

@@ -72,6 +72,10 @@ class Channel:
     def withdraw_cancellation(self) -> None:
         self.post(self._core.withdraw_cancellation)
 
+    def abandon_stalled_work(self, reason: str) -> None:
+        """If work waits for nodes, fail it with NodeLostError(reason) before recovery_timeout."""
+        self.post(partial(self._core.abandon_stalled_work, reason))
+
     def stop(self, error: ClusterError) -> None:
         """End every present and future wait with error."""
         self._core.fatal_error = error

@@ -563,10 +563,14 @@ class DriverCore:
             failure.has_printed = failure.entry.position <= self.observations.printed_position
         self.window.discard_entries(retired_entries)
 
-    def _abandon_work(self) -> None:
+    def abandon_stalled_work(self, reason: str) -> None:
+        if self.recovery.is_stalled and self.committer.is_idle and self.failure is None:
+            self._abandon_work(reason)
+
+    def _abandon_work(self, reason: str = "") -> None:
         """Fail the read in progress and roll back the uncommitted launches. No cut may be in progress."""
         view = self.window.dispatcher.view
-        reason = (
+        reason = reason or (
             f"for recovery_timeout={self.settings.recovery_timeout} s the cluster could not commit: "
             f"epoch {view.epoch} has {len(view.members)} members and replicas={view.replica_count} "
             f"({view.reason})"

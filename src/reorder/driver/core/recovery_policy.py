@@ -82,6 +82,10 @@ class RecoveryPolicy:
         )
 
     @property
+    def is_stalled(self) -> bool:
+        return self._stall_seconds > 0
+
+    @property
     def has_stall_timed_out(self) -> bool:
         return self._stall_seconds > self._settings.recovery_timeout
 

@@ -29,6 +29,8 @@ class Waiter:
         self._queue = queue
         self._history = history
         self.observer: WaitObserver | None = None
+        self.check_cluster: Callable[[], None] = lambda: None
+        """Called several times a second during a long wait, which it can end through the channel."""
         self.delivery = ErrorDelivery()
 
     def wait_until(
@@ -54,6 +56,7 @@ class Waiter:
                         "rolled back: changes that this call has made can still commit when the coordinators "
                         "are back. Before you repeat it, wait with client.sync() and check its result"
                     )
+                self.check_cluster()
                 if self.observer is not None:
                     self.observer.update(waited_seconds)
         finally:

@@ -1,0 +1,1 @@
+"""Clusters whose nodes run in the jobs of a batch scheduler."""

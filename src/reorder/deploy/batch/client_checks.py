@@ -1,0 +1,104 @@
+"""What a client does about batch jobs: it waits for queued ones, and reports ended ones at once."""
+
+import os
+import sys
+import time
+from math import inf
+
+from reorder.coordinator.admin import get_status
+from reorder.deploy.batch.state import Phase, describe_jobs, read_job_table
+from reorder.deploy.slurm import have_coordinators_exited
+from reorder.driver.channel import Channel
+from reorder.driver.frontend.session import Session
+from reorder.errors import SHUTDOWN_MESSAGE, ClusterError
+from reorder.protocol.cluster import View
+from reorder.transport.credentials import ConnectionInfo
+
+POLL_SECONDS = 0.2
+NOTICE_DELAY_SECONDS = 2.0
+QUORUM_DELAY_SECONDS = 1.0
+"""Two heartbeat intervals."""
+
+
+def wait_for_batch_nodes(
+    address: str | os.PathLike[str], connection: ConnectionInfo, node_count: int | None, timeout: float = inf
+) -> None:
+    """Return once a BatchCluster has node_count nodes, or with None, enough to commit.
+
+    Print each new reason for which jobs are queued, and raise as soon as the jobs cannot bring those nodes.
+    """
+    start_time, printed_notice = time.monotonic(), ""
+    while (table := read_job_table(address)) is not None:
+        status = get_status(connection)
+        expected_count = table.replica_count if node_count is None else node_count
+        if len(status.members) >= expected_count and table.node_count >= expected_count:
+            return
+        # A client may connect to a cluster that cannot commit, to read what is left.
+        awaited_count = table.count_awaited_nodes(Phase.QUEUED, Phase.STARTING, Phase.FAILING)
+        if table.node_count + awaited_count < expected_count:
+            if node_count is None and status.members:
+                return
+            raise ClusterError(
+                f"the cluster has {len(status.members)} of {expected_count} nodes, and no job that can add "
+                f"the rest; call cluster.scale(). {table.describe_absent_jobs()}"
+            )
+        waited_seconds = time.monotonic() - start_time
+        if waited_seconds > timeout:
+            raise TimeoutError(
+                f"the cluster has {len(status.members)} of {expected_count} nodes after timeout={timeout} "
+                f"seconds: {table.describe_absent_jobs()}"
+            )
+        notice = describe_jobs(table.select_jobs(Phase.QUEUED))
+        if notice and notice != printed_notice and waited_seconds > NOTICE_DELAY_SECONDS:
+            print(f"Waiting for {notice}", file=sys.stderr)
+            printed_notice = notice
+        time.sleep(POLL_SECONDS)
+    if node_count is not None:
+        raise ClusterError("the cluster is closed")
+
+
+class JobMonitor:
+    """Ends a client's wait, without awaiting recovery_timeout, if the jobs show that no recovery can come."""
+
+    def __init__(self, address: str, connection: ConnectionInfo, channel: Channel) -> None:
+        self._address = address
+        self._channel = channel
+        # Coordinators with data directories can be started again.
+        self._is_exit_final = bool(_list_job_ids(channel.view)) and not (
+            get_status(connection, channel.settings.recovery_timeout).has_data_directory
+        )
+
+    def check_jobs(self) -> None:
+        channel, view = self._channel, self._channel.view
+        if channel.seconds_without_quorum > QUORUM_DELAY_SECONDS:
+            if self._is_exit_final and have_coordinators_exited(channel.coordinators):
+                job_ids = ", ".join(_list_job_ids(view)[:4])
+                message = (
+                    f"the coordinators have exited, as at the end of a batch job (job_ids=[{job_ids}]): "
+                )
+                channel.stop(ClusterError(message + SHUTDOWN_MESSAGE))
+        elif view and len(view.members) < view.replica_count and (table := read_job_table(self._address)):
+            may_recover = table.count_awaited_nodes(Phase.STARTING, Phase.FAILING) or (
+                view.members and table.select_jobs(Phase.QUEUED)
+            )
+            if table.node_count == len(view.members) and not may_recover:
+                channel.abandon_stalled_work(
+                    f"the cluster has {len(view.members)} nodes and needs replicas={view.replica_count}; "
+                    f"call cluster.scale() and cluster.wait_for_nodes(). {table.describe_absent_jobs()}"
+                )
+
+
+def check_durable_storage(session: Session) -> None:
+    """If the disks of the members end with their batch jobs, only commit, and raise ClusterError."""
+    view = session.channel.view
+    if view and _list_job_ids(view) and not any(member.has_data_directory for member in view.members):
+        session.sync()
+        raise ClusterError(
+            "sync(durable=True) cannot make arrays durable, because the nodes' directories are removed when "
+            f"their batch jobs end (job_id={_list_job_ids(view)[0]}). The arrays are committed; write those "
+            "that must outlast the jobs to shared storage, for example with to_zarr"
+        )
+
+
+def _list_job_ids(view: View | None) -> list[str]:
+    return sorted({member.job_id for member in view.members if member.job_id}) if view else []

@@ -1,0 +1,371 @@
+"""Keeps the jobs of a cluster at their target: submits, replaces, drains and cancels them."""
+
+import logging
+import time
+from collections import Counter, deque
+from collections.abc import Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from math import ceil, inf
+from pathlib import Path
+
+import msgspec
+
+from reorder.coordinator.admin import drain_nodes, get_status
+from reorder.deploy.batch import policy
+from reorder.deploy.batch.job_script import JobTemplate
+from reorder.deploy.batch.schedulers import JobReport, get_job_key
+from reorder.deploy.batch.state import LIVE_PHASES, Job, JobTable, Phase, describe_jobs, write_job_table
+from reorder.errors import ClusterError
+from reorder.transport.credentials import ConnectionInfo
+
+logger = logging.getLogger(__name__)
+
+MIN_LIST_INTERVAL = 1.0
+MAX_LIST_INTERVAL = 30.0
+"""The scheduler serves the whole site, so the interval grows with the time since the last change."""
+RETRY_SECONDS = 30.0
+"""After a rejected submission or a failed drain. At most a twelfth of the wall time."""
+JOIN_TIMEOUT = 600.0
+"""A job that has had no member for this long while it ran is cancelled."""
+DRAIN_TIMEOUT = 3600.0
+METRICS_DELAY = 1.0
+"""The greatest age of a node's metrics in the status."""
+REJOIN_TIMEOUT = 60.0
+"""A job whose nodes were evicted is replaced after this long, although it still runs."""
+CATALOG_DELAY = 3.0
+"""Seconds for which a refused scale waits for dropped arrays to leave the catalog."""
+FAILURE_WINDOW = 600.0
+"""Failed jobs are replaced until twice the target have failed within this many seconds."""
+MAX_ENDED_JOB_COUNT = 100
+LOG_LINE_COUNT = 15
+
+_FORGOTTEN_REPORT = JobReport(Phase.ENDED, "ended", "the scheduler no longer lists it")
+
+
+class JobController:
+    def __init__(
+        self, template: JobTemplate, connection: ConnectionInfo, directory: Path, replica_count: int
+    ) -> None:
+        self._template = template
+        self._scheduler = template.scheduler
+        self._connection = connection
+        self._directory = directory
+        self._table = JobTable(replica_count=replica_count)
+        self._written_table = b""
+        self._status = get_status(connection, timeout=60.0)
+        self._adaptive_policy: policy.AdaptivePolicy | None = None
+        self._executor = ThreadPoolExecutor(1)
+        self._drain: Future[None] | None = None
+        self._drain_error: str | None = None
+        self._change_time = self._list_time = -inf
+        self._next_submission_time = self._next_drain_time = -inf
+        self._retry_seconds = min(RETRY_SECONDS, template.request.walltime / 12)
+        self._start_delay = 0.0
+        """The longest time from submission to join among the jobs that serve."""
+        self._failure_times: deque[float] = deque()
+        self._absence_times: dict[str, float] = {}
+        """By job id, since when a running job has had no member."""
+        self._reported_warnings: set[str] = set()
+        self._write_table()
+
+    # Requests of BatchCluster
+
+    def scale_jobs(self, job_count: int) -> None:
+        """Raise ClusterError if the scheduler rejects a job, or the data prevents a smaller cluster."""
+        self._set_target(job_count)
+        self._adaptive_policy = None
+
+    def adapt_jobs(self, min_count: int, max_count: int, interval: float, idle_timeout: float) -> None:
+        min_count = max(min_count, min(self._table.replica_count, max_count))
+        self._set_target(max(min_count, min(self._table.target_job_count, max_count)))
+        self._adaptive_policy = policy.AdaptivePolicy(min_count, max_count, interval, idle_timeout)
+
+    def has_drained_surplus(self) -> bool:
+        """Raise ClusterError if a drain has failed since the last change of the target."""
+        table = self._table
+        if self._drain_error is not None:
+            error, self._drain_error = self._drain_error, None
+            table.target_job_count = sum(not job.is_expiring for job in table.select_jobs(*LIVE_PHASES))
+            table.target_job_count = max(table.target_job_count, len(table.select_jobs(Phase.SERVING)))
+            self._write_table()
+            raise ClusterError(f"the cluster keeps jobs={table.target_job_count}: {error}")
+        return len(table.select_jobs(Phase.SERVING, Phase.DRAINING)) <= table.target_job_count
+
+    def close(self) -> None:
+        if job_ids := [job.job_id for job in self._table.jobs if job.phase != Phase.ENDED]:
+            try:
+                self._scheduler.cancel_jobs(job_ids)
+            except ClusterError as error:
+                logger.warning("Jobs %s stop by themselves, because %s", ", ".join(job_ids), error)
+
+    def _set_target(self, job_count: int) -> None:
+        table, deadline = self._table, time.monotonic() + CATALOG_DELAY
+        if job_count < len(table.select_jobs(Phase.SERVING)):
+            time.sleep(METRICS_DELAY)
+        while True:
+            self._update_members()
+            surplus = policy.select_surplus_jobs(JobTable(table.jobs, job_count), time.time())
+            leaving_jobs = [*surplus, *table.select_jobs(Phase.DRAINING, Phase.LEAVING)]
+            obstacle = policy.find_drain_obstacle(self._status, leaving_jobs) if surplus else None
+            if obstacle is None:
+                break
+            if time.monotonic() > deadline:
+                raise ClusterError(f"cannot scale down to jobs={job_count}: {obstacle}")
+            time.sleep(0.25)
+        table.jobs = [job for job in table.jobs if job.phase != Phase.ENDED]
+        table.target_job_count, table.scheduler_error = job_count, ""
+        self._drain_error, self._next_drain_time = None, -inf
+        self._failure_times.clear()
+        try:
+            self._match_target()
+        except ClusterError as error:
+            table.target_job_count = len(table.select_jobs(*LIVE_PHASES))
+            raise ClusterError(f"{error}\nThe cluster has jobs={table.target_job_count}.") from None
+        finally:
+            self._write_table()
+
+    # The periodic step
+
+    def advance(self) -> None:
+        table = self._table
+        self._finish_drain()
+        try:
+            self._update_members()
+        except ClusterError:
+            return  # An election is in progress. The caller notices if the coordinators have exited.
+        now = time.time()
+        if now - self._list_time >= min(
+            max((now - self._change_time) / 4, MIN_LIST_INTERVAL), self._max_interval
+        ):
+            self._list_jobs(now)
+        if self._adaptive_policy is not None:
+            count = self._adaptive_policy.choose_job_count(table, self._status, self._start_delay, now)
+            table.target_job_count = count
+        bytes_per_job = policy.count_stored_bytes(self._status) / max(1, table.target_job_count)
+        for job in table.select_jobs(Phase.SERVING):
+            lead = policy.compute_replacement_lead(job, bytes_per_job, self._start_delay)
+            job.is_expiring |= job.get_remaining_seconds(now) < lead
+        if now >= self._next_submission_time:
+            try:
+                self._match_target()
+            except ClusterError as error:
+                self._next_submission_time = now + self._retry_seconds
+                self._report_scheduler_error(error)
+        if self._drain is None and now >= self._next_drain_time:
+            self._drain_due_jobs(bytes_per_job, now)
+        self._write_table()
+
+    @property
+    def _max_interval(self) -> float:
+        return max(MIN_LIST_INTERVAL, min(MAX_LIST_INTERVAL, self._retry_seconds))
+
+    def _update_members(self) -> None:
+        self._status = status = get_status(self._connection, timeout=5.0)
+        self._table.node_count, now = len(status.members), time.time()
+        keys = [get_job_key(entry.member.job_id) for entry in status.members]
+        member_counts = Counter(keys)
+        for job in self._table.select_jobs(*LIVE_PHASES, Phase.FAILING):
+            member_count = member_counts[get_job_key(job.job_id)]
+            if job.phase == Phase.SERVING and not member_count:
+                job.phase, self._absence_times[job.job_id] = Phase.FAILING, now
+            elif job.phase != Phase.SERVING and member_count >= job.node_count:
+                job.phase, job.join_time = Phase.SERVING, job.join_time or now
+                job.start_time = job.start_time or now
+                self._absence_times.pop(job.job_id, None)
+            else:
+                continue
+            self._change_time, self._list_time = now, -inf
+        serving_jobs = self._table.select_jobs(Phase.SERVING)
+        delays = [job.join_time - job.submit_time for job in serving_jobs if job.join_time]
+        self._start_delay = max(delays, default=self._start_delay)
+
+    def _list_jobs(self, now: float) -> None:
+        table, self._list_time = self._table, now
+        if not (jobs := [job for job in table.jobs if job.phase != Phase.ENDED]):
+            return
+        try:
+            reports = self._scheduler.list_jobs([job.job_id for job in jobs])
+        except ClusterError as error:
+            self._report_scheduler_error(error)
+            return
+        if now >= self._next_submission_time:
+            table.scheduler_error = ""
+        for job in jobs:
+            self._apply_report(job, reports.get(get_job_key(job.job_id), _FORGOTTEN_REPORT), now)
+        if failed_jobs := [job for job in jobs if job.phase == Phase.ENDED and not job.is_released]:
+            logger.warning(
+                "%s\nThe cluster now keeps jobs=%d.",
+                JobTable(failed_jobs).describe_absent_jobs(),
+                table.target_job_count,
+            )
+        if stuck_jobs := [
+            job for job in jobs if now - self._absence_times.get(job.job_id, now) > JOIN_TIMEOUT
+        ]:
+            logger.warning(
+                "Cancelling jobs whose nodes have not joined within %.0f s; check interface, and the output "
+                "in %s: %s",
+                JOIN_TIMEOUT,
+                self._template.request.log_directory,
+                describe_jobs(stuck_jobs),
+            )
+            self._lower_target(len(stuck_jobs))
+            self._cancel_jobs(stuck_jobs)
+        ended_jobs = table.select_jobs(Phase.ENDED)
+        dropped_ids = {job.job_id for job in ended_jobs[:-MAX_ENDED_JOB_COUNT]}
+        table.jobs = [job for job in table.jobs if job.job_id not in dropped_ids]
+
+    def _apply_report(self, job: Job, report: JobReport, now: float) -> None:
+        if report.state != job.state:
+            self._change_time = now
+        job.state, job.reason, job.is_exiting = report.state, report.reason, report.phase == Phase.LEAVING
+        if job.phase == Phase.FAILING and report.phase == Phase.STARTING:
+            job.is_expiring |= now - self._absence_times[job.job_id] > REJOIN_TIMEOUT
+        if report.phase == Phase.STARTING:
+            # PBS updates the elapsed time only periodically, so the earliest estimate is the best.
+            job.start_time = min(job.start_time or inf, now - (report.elapsed_seconds or 0))
+            job.walltime = report.walltime
+        if report.phase == Phase.ENDED:
+            self._handle_end(job, report, now)
+        elif job.phase == Phase.QUEUED and report.phase == Phase.STARTING:
+            job.phase, self._absence_times[job.job_id] = Phase.STARTING, now
+
+    def _handle_end(self, job: Job, report: JobReport, now: float) -> None:
+        """A job that a user has cancelled, or that has never worked, is not replaced."""
+        was_counted = job.phase in (*LIVE_PHASES, Phase.FAILING) and not job.is_expiring
+        job.is_released |= job.phase == Phase.DRAINING and not report.has_failed
+        job.phase = Phase.ENDED
+        self._absence_times.pop(job.job_id, None)
+        if job.is_released:
+            return
+        if report.has_failed or job.join_time is None:
+            with suppress(OSError):
+                path = self._template.request.log_directory / f"reorder-{get_job_key(job.job_id)}.out"
+                job.log_tail = "\n".join(path.read_text(errors="replace").splitlines()[-LOG_LINE_COUNT:])
+        self._failure_times.append(now)
+        while self._failure_times[0] < now - FAILURE_WINDOW:
+            self._failure_times.popleft()
+        is_frequent = len(self._failure_times) > 2 * self._table.target_job_count
+        if was_counted and (is_frequent or job.join_time is None or not report.has_failed):
+            self._lower_target(1)
+
+    def _lower_target(self, job_count: int) -> None:
+        self._table.target_job_count = max(0, self._table.target_job_count - job_count)
+        self._adaptive_policy = None
+
+    def _match_target(self) -> None:
+        """Submit or cancel queued jobs, until as many jobs as the target have time left."""
+        table = self._table
+        jobs = [job for job in table.select_jobs(*LIVE_PHASES, Phase.FAILING) if not job.is_expiring]
+        missing_count = table.target_job_count - len(jobs)
+        if missing_count < 0:
+            self._cancel_jobs(table.select_jobs(Phase.QUEUED)[missing_count:])
+        node_count = self._template.node_count
+        if table.target_job_count * node_count < self._table.replica_count and missing_count > 0:
+            node_count = ceil(self._table.replica_count / table.target_job_count)  # Or nothing would commit.
+        for _ in range(missing_count):
+            job_id = self._scheduler.submit_job(self._template.render_script(node_count))
+            table.jobs.append(Job(job_id, node_count, time.time(), walltime=self._template.request.walltime))
+            self._change_time, self._list_time = time.time(), -inf
+
+    def _drain_due_jobs(self, bytes_per_job: float, now: float) -> None:
+        table, status = self._table, self._status
+        serving_jobs = sorted(
+            table.select_jobs(Phase.SERVING), key=lambda job: job.get_remaining_seconds(now)
+        )
+        overdue_jobs = [
+            job
+            for job in serving_jobs
+            if job.get_remaining_seconds(now) < policy.compute_drain_margin(job, bytes_per_job)
+        ]
+        surplus = policy.select_surplus_jobs(table, now)
+        # Jobs that are about to join take part in the same drain, so that the data moves once.
+        is_join_imminent = table.select_jobs(Phase.STARTING) and any(job.is_expiring for job in surplus)
+        if surplus and (overdue_jobs or not is_join_imminent):
+            leaving_jobs = [*surplus, *table.select_jobs(Phase.LEAVING)]
+            if (obstacle := policy.find_drain_obstacle(status, leaving_jobs)) is None:
+                self._start_drain(surplus)
+                return
+            self._drain_error = obstacle
+        if not overdue_jobs:
+            return
+        if jobs := policy.select_overdue_drain(table, status, overdue_jobs):
+            self._start_drain(jobs)
+        elif not table.select_jobs(Phase.STARTING):
+            self._handle_last_jobs(overdue_jobs, now)
+
+    def _handle_last_jobs(self, jobs: list[Job], now: float) -> None:
+        """jobs are near their wall time, and no other jobs can take their data.
+
+        This is the last point at which the data can be written to storage that outlasts the jobs.
+        """
+        table = self._table
+        has_full_copies = 1 < len(jobs) == table.node_count == table.replica_count
+        if (
+            has_full_copies
+            and not self._status.repairing_shard_count
+            and not table.select_jobs(Phase.LEAVING)
+        ):
+            # Each job has all the data, and a limit on running jobs may be what delays the replacements.
+            self._cancel_jobs(jobs[:1])
+        self._warn_once(
+            f"Jobs {', '.join(job.job_id for job in jobs)} are near their wall time, and no running job can "
+            "take their arrays. Write the results that you need to files.",
+            f" Time left: {jobs[0].get_remaining_seconds(now):.0f} s. {table.describe_absent_jobs()}",
+        )
+
+    def _start_drain(self, jobs: list[Job]) -> None:
+        node_ids = [entry.member.node_id for entry in policy.select_members(self._status, jobs)]
+        if len(node_ids) == len(self._status.members):  # The cluster has no arrays.
+            self._cancel_jobs(jobs)
+            return
+        for job in jobs:
+            job.phase = Phase.DRAINING
+        self._drain = self._executor.submit(drain_nodes, self._connection, node_ids, DRAIN_TIMEOUT)
+
+    def _finish_drain(self) -> None:
+        if self._drain is None or not self._drain.done():
+            return
+        error, self._drain = self._drain.exception(), None
+        jobs = self._table.select_jobs(Phase.DRAINING)
+        for job in jobs:
+            # After a drain, the command of a job exits by itself.
+            job.phase, job.is_released = (Phase.SERVING, False) if error else (Phase.LEAVING, True)
+        self._change_time = time.time()
+        if error is not None:
+            self._drain_error, self._next_drain_time = str(error), time.time() + self._retry_seconds
+            self._warn_once(f"Could not drain jobs {', '.join(job.job_id for job in jobs)}", f": {error}")
+        elif self._table.select_jobs(Phase.QUEUED):  # The freed resources may let those start.
+            self._next_drain_time = time.time() + self._retry_seconds / 2
+
+    def _cancel_jobs(self, jobs: Sequence[Job]) -> None:
+        if not jobs:
+            return
+        try:
+            self._scheduler.cancel_jobs([job.job_id for job in jobs])
+        except ClusterError as error:
+            self._next_drain_time = self._next_submission_time = time.time() + self._retry_seconds
+            self._report_scheduler_error(error)
+            return
+        for job in jobs:
+            job.phase, job.is_released = Phase.LEAVING, True
+            self._absence_times.pop(job.job_id, None)
+        self._change_time = time.time()
+
+    def _report_scheduler_error(self, error: ClusterError) -> None:
+        self._table.scheduler_error = str(error)
+        self._warn_once(f"{error}\nThe command will be repeated.")
+
+    def _warn_once(self, message: str, details: str = "") -> None:
+        if message not in self._reported_warnings:
+            self._reported_warnings.add(message)
+            logger.warning("%s%s", message, details)
+
+    def _write_table(self) -> None:
+        """A full file system must not stop the replacement of jobs."""
+        if (data := msgspec.json.encode(self._table)) != self._written_table:
+            try:
+                write_job_table(self._directory, data)
+                self._written_table = data
+            except OSError as error:
+                self._warn_once(f"Cannot write the table of jobs: {error}")

@@ -1,0 +1,125 @@
+"""When jobs are replaced and drained, and how many an adaptive cluster needs. Nothing here does I/O."""
+
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass, field
+from math import ceil, inf
+
+from reorder.deploy.batch.schedulers import get_job_key
+from reorder.deploy.batch.state import Job, JobTable, Phase
+from reorder.driver.core.limits import USABLE_STORAGE_FRACTION
+from reorder.notebook.markup import format_bytes
+from reorder.protocol.coordination import ClusterStatus, MemberStatus
+
+DRAIN_BYTES_PER_SECOND = 50e6
+"""Per job. Half of what a link of 1 Gbit/s carries."""
+BASE_DRAIN_SECONDS = 300.0
+BUSY_FRACTION = 0.6
+"""Of the executors, on average over an interval. Above it, an adaptive cluster doubles."""
+MAX_MEMORY_FRACTION = 0.8
+TARGET_MEMORY_FRACTION = 0.5
+"""An adaptive cluster grows when its data exceeds the maximum, and shrinks no further than the target."""
+
+
+def select_members(status: ClusterStatus, jobs: Collection[Job]) -> list[MemberStatus]:
+    keys = {get_job_key(job.job_id) for job in jobs}
+    return [entry for entry in status.members if get_job_key(entry.member.job_id) in keys]
+
+
+def count_stored_bytes(status: ClusterStatus) -> int:
+    """Of all copies. The catalog counts shared blocks twice, and the nodes' metrics include caches."""
+    names = ("memory_used_bytes", "disk_used_bytes")
+    used_bytes = sum(entry.metrics.get(name, 0) for entry in status.members for name in names)
+    return int(min(status.catalog_bytes * status.replica_count, used_bytes))
+
+
+def find_drain_obstacle(status: ClusterStatus, jobs: Collection[Job]) -> str | None:
+    """Return why the other members cannot take over from the nodes of jobs."""
+    leaving_ids = {entry.member.node_id for entry in select_members(status, jobs)}
+    members = [entry.member for entry in status.members if entry.member.node_id not in leaving_ids]
+    if not members and not (status.version_count or status.binding_count):
+        return None
+    if not members:
+        return f"the cluster still has arrays of {format_bytes(status.catalog_bytes)}; close() discards them"
+    if len(members) < status.replica_count:
+        return f"{len(members)} node would remain, and nothing commits with fewer than {status.replica_count}"
+    capacity = int(USABLE_STORAGE_FRACTION * sum(item.memory_bytes + item.disk_bytes for item in members))
+    if (stored_bytes := count_stored_bytes(status)) > capacity:
+        return (
+            f"the arrays and their copies take {format_bytes(stored_bytes)}, and the remaining "
+            f"{len(members)} nodes hold {format_bytes(capacity)}; drop arrays first"
+        )
+    return None
+
+
+def compute_drain_margin(job: Job, bytes_per_job: float) -> float:
+    """Return the seconds before its end at which job drains, even if its replacement has not started."""
+    walltime = job.walltime or 0.0
+    seconds = max(min(walltime / 6, BASE_DRAIN_SECONDS), bytes_per_job / DRAIN_BYTES_PER_SECOND)
+    return min(seconds, walltime / 3)
+
+
+def compute_replacement_lead(job: Job, bytes_per_job: float, start_delay: float) -> float:
+    """Return the seconds before its end at which a replacement is submitted.
+
+    A job leaves as soon as its replacement has joined, so a long lead does not add to the allocation used.
+    """
+    walltime = job.walltime or 0.0
+    return min(compute_drain_margin(job, bytes_per_job) + max(walltime / 6, 2 * start_delay), walltime / 2)
+
+
+def select_surplus_jobs(table: JobTable, now: float) -> list[Job]:
+    """Return the serving jobs beyond the target. Those that end first leave."""
+    jobs = sorted(table.select_jobs(Phase.SERVING), key=lambda job: job.get_remaining_seconds(now))
+    return jobs[: max(0, len(jobs) - table.target_job_count)]
+
+
+def select_overdue_drain(table: JobTable, status: ClusterStatus, overdue_jobs: Sequence[Job]) -> list[Job]:
+    """Return the jobs to drain before their replacements run, which may be waiting for their resources.
+
+    If the other jobs cannot take the data, half of overdue_jobs leave first, or as many as the rest can hold.
+    """
+    serving_count = len(table.select_jobs(Phase.SERVING))
+    min_remaining_count = min(status.replica_count, table.target_job_count)
+    for count in (len(overdue_jobs), *range(ceil(len(overdue_jobs) / 2), 0, -1)):
+        jobs = list(overdue_jobs[:count])
+        if serving_count - count >= min_remaining_count and find_drain_obstacle(status, jobs) is None:
+            return jobs
+    return []
+
+
+@dataclass
+class AdaptivePolicy:
+    """Each join or drain starts an epoch, so the size changes at most once per interval, in large steps."""
+
+    min_job_count: int
+    max_job_count: int
+    interval: float
+    idle_timeout: float
+    _busy_fractions: list[float] = field(default_factory=list)
+    _interval_end: float = -inf
+    _activity_time: float | None = None
+    _cut_number: int = 0
+
+    def choose_job_count(self, table: JobTable, status: ClusterStatus, start_delay: float, now: float) -> int:
+        """Call this for each new status. start_delay is the time that a new job takes to join."""
+        count = table.target_job_count
+        executor_count = sum(entry.member.executor_count for entry in status.members)
+        running_count = sum(entry.metrics.get("running_tasks", 0) for entry in status.members)
+        self._busy_fractions.append(running_count / max(1, executor_count))
+        if running_count or status.cut_number != self._cut_number or self._activity_time is None:
+            self._activity_time, self._cut_number = now, status.cut_number
+        if now < self._interval_end or not (serving_count := len(table.select_jobs(Phase.SERVING))):
+            return count
+        fractions, self._busy_fractions, self._interval_end = self._busy_fractions, [], now + self.interval
+        memory_per_job = sum(entry.member.memory_bytes for entry in status.members) / serving_count
+        data_job_count = count_stored_bytes(status) / max(1, memory_per_job)
+        memory_bound = ceil(data_job_count / TARGET_MEMORY_FRACTION)
+        # Jobs are kept for at least as long as it would take to get them back.
+        if now - self._activity_time > max(self.idle_timeout, 2 * start_delay):
+            count = min(count, memory_bound)
+        elif serving_count >= count and len(fractions) > 1:
+            if sum(fractions) / len(fractions) > BUSY_FRACTION:
+                count *= 2
+            if data_job_count > MAX_MEMORY_FRACTION * serving_count:
+                count = max(count, memory_bound)
+        return max(self.min_job_count, min(count, self.max_job_count))

@@ -1,0 +1,234 @@
+"""SlurmCluster and PBSCluster, on stubs of the schedulers' commands."""
+
+import ctypes
+import os
+import re
+import signal
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import reorder as ro
+from tests.batch_support import StubScheduler
+from tests.slurm_support import ROOT_DIRECTORY
+from tests.support import wait_until
+
+SMALL = {"cores": 1, "memory": "512MiB", "interface": "lo"}
+CLUSTER_TYPES = pytest.mark.parametrize("cluster_type", [ro.SlurmCluster, ro.PBSCluster])
+
+
+@pytest.fixture
+def scheduler(tmp_path, monkeypatch):
+    scheduler = StubScheduler(tmp_path / "scheduler")
+    scheduler.install_commands(monkeypatch)
+    monkeypatch.setenv("HOME", str(tmp_path))
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    yield scheduler
+    scheduler.end_jobs(scheduler.get_jobs(), signal_number=signal.SIGKILL)
+    wait_until(lambda: not scheduler.count_active_jobs())
+
+
+@pytest.fixture
+def start_cluster(scheduler):
+    with ExitStack() as stack:
+        yield lambda kind=ro.SlurmCluster, **options: stack.enter_context(kind(**SMALL | options))
+
+
+def get_job_ids(cluster):
+    return {entry.member.job_id for entry in cluster.get_status().members}
+
+
+def make_array(size=1 << 20):
+    return ro.arange(size, chunks=size // 16) * 2
+
+
+def check_array(array):
+    np.testing.assert_array_equal(np.asarray(array), np.arange(array.size) * 2)
+
+
+def test_one_job_computes_and_refuses_a_durable_sync(start_cluster, scheduler, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    text = "a b'$(touch injected)%j\"#"
+    cluster = start_cluster(
+        n_workers=1,
+        log_directory=tmp_path / text,
+        shared_temp_directory=tmp_path / text,
+        job_name=text,
+        job_script_prologue=["export SCRATCH=$PWD/scratch"],
+        local_directory="$SCRATCH/nodes",
+    )
+    with ro.connect(cluster) as client:
+        check_array(x := make_array())
+        with pytest.raises(ro.ClusterError, match=r"batch jobs end \(job_id=1\)"):
+            client.sync(durable=True)
+        check_array(x)
+        assert 0 < cluster.get_status().members[0].member.job_end_time - time.time() <= 1800
+        assert "nodes=2 serving_jobs=1" in repr(cluster)
+    assert f"{tmp_path}/scratch/nodes/" in (tmp_path / text / "reorder-1.out").read_text()
+    assert "'$(touch" not in cluster._repr_html_()
+    cluster.close()
+    wait_until(lambda: scheduler.get_states() == ["CANCELLED"])
+    assert not (tmp_path / "injected").exists()
+    assert not Path(cluster.address).parent.exists()
+
+
+@pytest.mark.long
+def test_example_of_the_manual_runs(scheduler):
+    source = re.search(
+        r"```py\n(.*?)```", (ROOT_DIRECTORY / "docs/operations/batch.md").read_text(), re.DOTALL
+    )[1]
+    source = source.replace("ro.SlurmCluster(", "ro.SlurmCluster(interface='lo', ")
+    assert subprocess.check_output([sys.executable, "-c", source], text=True) == "499999500000.0\n"
+
+
+@CLUSTER_TYPES
+@pytest.mark.long_except("PBSCluster")
+def test_rejected_queued_and_failed_jobs_are_reported(start_cluster, scheduler, cluster_type):
+    cluster = start_cluster(cluster_type, job_script_prologue=["echo no such module; exit 1"])
+    with pytest.raises(ro.ClusterError, match=r"call cluster\.scale"):
+        ro.connect(cluster)
+    scheduler.configure(rejection="Invalid account")
+    with pytest.raises(ro.ClusterError, match="Invalid account"):
+        cluster.scale(2)
+    scheduler.configure(max_running_count=0)
+    cluster.scale(2)
+    reason = "Resources" if cluster_type is ro.SlurmCluster else "Insufficient amount of resource: ncpus"
+    wait_until(lambda: reason in cluster._repr_html_())
+    with pytest.raises(TimeoutError, match=reason):
+        cluster.wait_for_nodes(2, timeout=0.1)
+    scheduler.configure()
+    with pytest.raises(ro.ClusterError, match="no such module"):
+        cluster.wait_for_nodes(2)
+    assert len(scheduler.get_jobs()) == 2
+
+
+@pytest.mark.long
+@CLUSTER_TYPES
+def test_scaling_down_drains_or_refuses(start_cluster, scheduler, cluster_type):
+    cluster = start_cluster(cluster_type, memory="256MiB", worker_extra_args=["--disk-limit=1MiB"])
+    cluster.scale(jobs=4)
+    cluster.wait_for_nodes()
+    with ro.connect(cluster.address) as client:
+        x, parts = make_array(), [make_array() for _ in range(7)]
+        with pytest.raises(ro.ClusterError, match="remaining 2 nodes hold"):
+            cluster.scale(2)
+        assert scheduler.get_states() == ["RUNNING"] * 4
+        del parts
+        cluster.scale(2)
+        assert len(get_job_ids(cluster)) == 2
+        wait_until(lambda: scheduler.get_states().count("COMPLETED") == 2)
+        check_array(x)
+        for job_count in (1, 0):
+            with pytest.raises(ro.ClusterError, match="cannot scale down"):
+                cluster.scale(job_count)
+        del x
+        cluster.scale(0)
+        wait_until(lambda: not scheduler.count_active_jobs())
+        cluster.scale(2)
+        cluster.wait_for_nodes()
+        check_array(make_array())
+        client.sync()
+
+
+@pytest.mark.long
+def test_failed_job_loses_nothing_and_is_replaced(start_cluster, scheduler):
+    cluster = start_cluster(n_workers=4, cores=2, processes=2, memory="1GiB")
+    cluster.wait_for_nodes()
+    with ro.connect(cluster) as client:
+        x = make_array(1 << 22)
+        client.sync()
+        scheduler.end_jobs([1], "NODE_FAIL", signal.SIGKILL)
+        check_array(x)
+        wait_until(lambda: get_job_ids(cluster) == {"2", "3"})
+
+
+@pytest.mark.long
+def test_end_of_all_jobs_is_reported_by_the_next_operation(start_cluster, scheduler, caplog):
+    cluster = start_cluster(n_workers=2)
+    with ro.connect(cluster, recovery_timeout=1000) as client:
+        x = make_array()
+        client.sync()
+        scheduler.end_jobs([1, 2])
+        wait_until(lambda: not scheduler.count_active_jobs())
+        with pytest.raises(ro.NodeLostError, match="jobs 1, 2: CANCELLED"):
+            float(x.sum())
+        wait_until(lambda: "CANCELLED" in caplog.text)
+        assert len(scheduler.get_jobs()) == 2
+        del x
+        cluster.scale(2)
+        cluster.wait_for_nodes()
+        check_array(make_array())
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    ("cluster_type", "job_count", "max_running_count"), [(ro.PBSCluster, 2, 100), (ro.SlurmCluster, 4, 4)]
+)
+def test_jobs_are_replaced_while_the_program_holds_the_gil(
+    start_cluster, scheduler, cluster_type, job_count, max_running_count
+):
+    scheduler.configure(max_running_count)
+    walltime = 40 if max_running_count > job_count else 90
+    cluster = start_cluster(cluster_type, n_workers=job_count, walltime=f"00:00:{walltime}")
+    cluster.wait_for_nodes()
+    with ro.connect(cluster) as client:
+        client.publish("x", make_array())
+    ctypes.PyDLL(None).sleep(walltime + 1)
+    assert scheduler.get_states()[:job_count] == ["COMPLETED"] * job_count
+    with ro.connect(cluster) as client:
+        check_array(client.get_published("x"))
+
+
+@pytest.mark.long
+def test_adapt_grows_under_load_and_shrinks_once(start_cluster, scheduler):
+    cluster = start_cluster()
+    cluster.adapt(maximum_jobs=4, interval="2s", wait_count=2)
+    with ro.connect(cluster) as client:
+        x = make_array()
+        while len(get_job_ids(cluster)) < 4:
+            ro.map(time.sleep, [0.2] * 16)
+        client.sync()
+        wait_until(lambda: scheduler.count_active_jobs() == 2, timeout=120)
+        check_array(x)
+    assert sorted(scheduler.get_states()) == ["COMPLETED"] * 2 + ["RUNNING"] * 2
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("victim", ["program", "program and controller"])
+def test_jobs_end_with_a_killed_program(scheduler, victim):
+    scheduler.configure(max_running_count=2)
+    source = (
+        f"import reorder as ro; cluster = ro.SlurmCluster(3, death_timeout=5, **{SMALL}); "
+        "cluster.wait_for_nodes(2); print(cluster._controller.pid, flush=True); input()"
+    )
+    with subprocess.Popen(
+        [sys.executable, "-c", source], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as user:
+        controller_pid = int(user.stdout.readline())
+        if victim != "program":
+            os.kill(controller_pid, signal.SIGKILL)
+        user.kill()
+    wait_until(lambda: not scheduler.count_active_jobs(), timeout=120)
+    assert scheduler.get_states() == ["CANCELLED" if victim == "program" else "FAILED"] * 3
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"queue": "a\nrm x"}, "queue=.* must not contain"),
+        ({"job_extra_directives": ["-C a\nrm x"]}, "one printable line"),
+        ({"job_script_prologue": "module load x"}, "must be a list of strings"),
+        ({"walltime": "1h"}, "walltime='1h'"),
+        ({"processes": 2}, "exceeds cores=1"),
+        ({"interface": "missing0"}, "interface='missing0'"),
+    ],
+)
+def test_invalid_option_is_rejected(start_cluster, tmp_path, options, message):
+    with pytest.raises((TypeError, ValueError), match=message):
+        start_cluster(**options)
+    assert not list(tmp_path.glob(".reorder/*"))
