@@ -4,6 +4,7 @@ import atexit
 import importlib
 import logging
 import os
+from collections.abc import Callable
 from contextlib import ExitStack
 from functools import reduce
 from pathlib import Path
@@ -26,6 +27,7 @@ from reorder.driver.frontend.faults import Fault
 from reorder.driver.frontend.inventory import ArrayRecord, list_arrays
 from reorder.driver.frontend.process_exit import close_at_exit, is_notebook_kernel
 from reorder.driver.frontend.session import Session, activate_session, get_session
+from reorder.driver.frontend.setup_registration import register_setup
 from reorder.driver.frontend.views import decode_views
 from reorder.driver.launch import Register
 from reorder.driver.runahead.controller import RunaheadController
@@ -174,6 +176,13 @@ class Client:
                 make_arrays_durable(self.session, allow_references)
             else:
                 self.session.sync()
+
+    def register_setup(self, function: Callable[[], object]) -> None:
+        """Sync, and call function here and once in each executor, including later ones, before later tasks.
+
+        Use it for state that does not travel with a function. If it raises, it is not registered.
+        """
+        register_setup(self.session, function, self._resources)
 
     def cancel(self) -> Fault | None:
         """Squash the oldest unfinished launch and every later one, as if it had failed.

@@ -1,9 +1,9 @@
-"""An engine of the script has the globals of its chunking. Each executor imports one of a module."""
+"""The user's engines, stores and codecs travel like functions, with the globals of their chunking."""
 
 import importlib
-import pickle
+import mimetypes
+import shutil
 import sys
-from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -14,14 +14,10 @@ import reorder as ro
 
 pytestmark = pytest.mark.long
 
-IGNORED_ASSIGNMENT = pytest.mark.xfail(
-    strict=True, raises=(AssertionError, ro.SourceChangedError), reason="a module travels by name"
-)
-
 
 @pytest.fixture(autouse=True)
 def client(tmp_path, monkeypatch):
-    """The nodes can import the modules in tmp_path."""
+    """The nodes could import the modules in tmp_path, without the client's assignments."""
     monkeypatch.syspath_prepend(tmp_path)
     with ro.LocalCluster(1, executors_per_node=1) as cluster, ro.connect(cluster.address) as client:
         yield client
@@ -60,7 +56,7 @@ class StationEngine(xr.backends.BackendEntrypoint):
 """
 
 
-@pytest.fixture(params=["script", pytest.param("module", marks=IGNORED_ASSIGNMENT)])
+@pytest.fixture(params=["script", "module"])
 def namespace(request, tmp_path):
     if request.param == "script":
         exec(ENGINE_SOURCE, namespace := {"__name__": "__main__"})
@@ -100,7 +96,7 @@ def test_inputs_of_a_fault_have_the_globals_of_the_reader(namespace):
     np.testing.assert_array_equal(ro.get_fault().inputs[0], [2, 2])
 
 
-def test_top_level_runs_and_open_files_stay_in_their_process(tmp_path):
+def test_an_effect_of_the_top_level_needs_a_setup_and_unused_handles_stay_behind(client, tmp_path):
     source = ENGINE_SOURCE.replace("float(SCALE)", 'float(len(mimetypes.types_map[".station"]) * SCALE)')
     source += '\nimport mimetypes\nmimetypes.add_type("a/b", ".station")\nOPEN_FILES = []\n'
     source += "import ctypes\nLIBRARY = ctypes.CDLL(None)\n"
@@ -108,6 +104,9 @@ def test_top_level_runs_and_open_files_stay_in_their_process(tmp_path):
     module = importlib.import_module("registering_engine")
     with open(tmp_path / "station", "wb") as file:
         module.OPEN_FILES.append(file)
+        with pytest.raises(KeyError, match=r"\.station"):
+            open_array(vars(module), 1).max().item()
+        client.register_setup(lambda: mimetypes.add_type("a/b", ".station"))
         assert open_array(vars(module), 1).max().item() == 3
     del sys.modules["registering_engine"]
 
@@ -126,7 +125,6 @@ class MemberStore(zarr.storage.WrapperStore):
 """
 
 
-@IGNORED_ASSIGNMENT
 @pytest.mark.parametrize("length", [4, 4000])
 def test_each_store_has_its_own_globals(tmp_path, length):
     (tmp_path / "member_store.py").write_text(STORE_SOURCE)
@@ -183,7 +181,6 @@ def test_each_process_fills_the_cache_of_a_reader(tmp_path, cache_name):
     assert array.max().item() == 5
 
 
-@IGNORED_ASSIGNMENT
 def test_reader_gets_an_assigned_global_that_it_also_initializes(tmp_path):
     source = ENGINE_SOURCE.replace("return float(SCALE)", "global SCALE; return float(SCALE := SCALE or 1)")
     (tmp_path / "default_engine.py").write_text(source)
@@ -221,13 +218,29 @@ def test_module_that_registers_a_protocol_is_loaded_for_each_variable(tmp_path):
     del sys.modules["archive_file_system"]
 
 
-def test_top_level_runs_once_and_keeps_the_values_of_its_process(tmp_path):
-    source = ENGINE_SOURCE.replace("float(SCALE)", "float(len(sys.engine_runs) * (PID == os.getpid()))")
-    source += "import os, sys\nPID = os.getpid()\nvars(sys).setdefault('engine_runs', []).append(PID)\n"
+def test_source_of_a_module_runs_once_for_all_its_readers(tmp_path):
+    source = ENGINE_SOURCE.replace("float(SCALE)", "float(LIBRARY.abs(-len(sys.engine_runs)))")
+    source += "import ctypes, sys\nLIBRARY = ctypes.CDLL(None)\n"
+    source += "vars(sys).setdefault('engine_runs', []).append(0)\n"
     (tmp_path / "process_engine.py").write_text(source)
     arrays = [open_array(vars(importlib.import_module("process_engine")), 1) for _ in range(8)]
     del sys.modules["process_engine"]
     assert [array.max().item() for array in arrays] == [1] * 8
+
+
+def test_reader_has_the_code_of_the_last_reload_and_needs_no_file(tmp_path, monkeypatch):
+    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+    (package := tmp_path / "edited_engine").mkdir()
+    (package / "units.py").write_text("FACTOR = 1")
+    source = ENGINE_SOURCE.replace("return float(SCALE)", "from . import units; return OFFSET + units.FACTOR")
+    (package / "__init__.py").write_text(source.replace("OFFSET", "10.0"))
+    first = open_array(vars(module := importlib.import_module("edited_engine")), 1)
+    (package / "__init__.py").write_text(source.replace("OFFSET", "200.0"))
+    importlib.reload(module).units.FACTOR = 2
+    second = open_array(vars(module), 1)
+    shutil.rmtree(package)
+    del sys.modules["edited_engine"], sys.modules["edited_engine.units"]
+    assert [array.max().item() for array in (first, second, first)] == [11, 202, 11]
 
 
 CODEC_SOURCE = """
@@ -272,7 +285,7 @@ def open_ones(path, codec):
         ("SCALE", "SCALE = 2"),
         ("OPTIONS['scale']", "OPTIONS['scale'] = 2"),
         ("Defaults.scale", "Defaults.scale = 2"),
-        pytest.param("TABLE[0]", "TABLE[0] = 2", marks=IGNORED_ASSIGNMENT),
+        ("TABLE[0]", "TABLE[0] = 2"),
     ],
 )
 def test_codec_gets_an_assigned_constant_or_raises(tmp_path, import_codec, expression, assignment):
@@ -280,29 +293,31 @@ def test_codec_gets_an_assigned_constant_or_raises(tmp_path, import_codec, expre
     module = import_codec(source + "OPTIONS = {'scale': 1}\nTABLE = np.ones(1)\nclass Defaults: scale = 1\n")
     assert open_ones(tmp_path / "a", module.ScalingCodec()).sum().item() == 3
     exec(assignment, vars(module))
-    with suppress(pickle.PicklingError):
-        assert open_ones(tmp_path / "b", module.ScalingCodec()).sum().item() == 3
+    assert open_ones(tmp_path / "b", module.ScalingCodec()).sum().item() == 3
 
 
-@pytest.mark.xfail(strict=True, raises=pickle.PicklingError, reason="a module travels by name")
 def test_codec_gets_an_assigned_constant(tmp_path, import_codec):
     (module := import_codec(CODEC_SOURCE)).SCALE = 2
     zarr.create_array(tmp_path / "a", data=np.ones(4), zarr_format=2, filters=[module.ScalingCodec()])
     assert ro.from_zarr(tmp_path / "a").sum().item() == 4
 
 
-def test_error_of_a_codec_names_its_constant(tmp_path, import_codec):
-    (module := import_codec(CODEC_SOURCE)).SCALE = 2
-    with pytest.raises(pickle.PicklingError, match=r"scaling_codec\.SCALE"):
-        open_ones(tmp_path / "b", module.ScalingCodec()).sum().item()
-
-
-@pytest.mark.parametrize("statement", ["pass", "RESOURCE.flush()"])
-def test_codec_may_have_a_flag_that_changes_no_value(tmp_path, import_codec, statement):
-    source = CODEC_SOURCE.replace("out=None):", f"out=None):\n        if IS_READY: {statement}")
+def test_codec_may_have_a_handle_that_it_does_not_use(tmp_path, import_codec):
+    source = CODEC_SOURCE.replace("out=None):", "out=None):\n        assert IS_READY")
     module = import_codec(source + "IS_READY = False\nRESOURCE = None\n")
-    module.IS_READY, module.RESOURCE = True, sys.stdout
+    module.IS_READY, module.RESOURCE = True, (item for item in ())
     assert open_ones(tmp_path / "a", module.ScalingCodec()).sum().item() == 3
+
+
+def test_codec_that_uses_an_assigned_handle_raises_until_a_setup_assigns_it(client, tmp_path, import_codec):
+    source = CODEC_SOURCE.replace("out=None):", "out=None):\n        RESOURCE.close()")
+    module = import_codec(source + "RESOURCE = None\n")
+    module.RESOURCE = (item for item in ())
+    with pytest.raises(RuntimeError, match=r"scaling_codec\.RESOURCE differs"):
+        open_ones(tmp_path / "a", module.ScalingCodec()).sum().item()
+    module.RESOURCE = None
+    client.register_setup(lambda: setattr(module, "RESOURCE", (item for item in ())))
+    assert open_ones(tmp_path / "b", module.ScalingCodec()).sum().item() == 3
 
 
 def test_codec_encodes_with_an_assigned_constant(tmp_path, import_codec):

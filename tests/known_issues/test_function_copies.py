@@ -19,8 +19,8 @@ def test_a_returned_lambda_has_the_globals_of_the_client(client, define_program)
         ro.map(script.create_model, [1])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each subtask has an empty cache")
 def test_a_function_with_effects_keeps_its_cache_between_tiles(define_program, tmp_path):
+    """It does if a setup fills the cache. An entry that a task adds ends with that task."""
     source = """
         import functools, time, numpy
         WEIGHTS = numpy.ones(300_000)
@@ -31,9 +31,12 @@ def test_a_function_with_effects_keeps_its_cache_between_tiles(define_program, t
             return 2
         def scale_tile(tile, log_path): return tile * load_model(log_path) * WEIGHTS[0]
     """
-    function, log_path = define_program(source, "script").scale_tile, tmp_path / "setups"
-    with ro.LocalCluster(2, "128MiB", executors_per_node=1) as cluster, ro.connect(cluster):
-        ro.asarray(np.ones(12), chunks=1).map_blocks(function, str(log_path), dtype=float, side_effects=True)
+    script, log_path = define_program(source, "script"), tmp_path / "setups"
+    with ro.LocalCluster(2, "128MiB", executors_per_node=1) as cluster, ro.connect(cluster) as client:
+        load_model, path = script.load_model, str(log_path)
+        client.register_setup(lambda: load_model(path))
+        ones = ro.asarray(np.ones(12), chunks=1)
+        assert ones.map_blocks(script.scale_tile, path, dtype=float, side_effects=True).sum().item() == 24
     assert len(log_path.read_text()) <= 6
 
 

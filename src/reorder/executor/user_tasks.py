@@ -126,8 +126,11 @@ class UserTaskMonitor:
     @contextmanager
     def accept_setup(self) -> Iterator[None]:
         """Surround a setup with this: its changes stay, and the client has shown its output."""
-        self._packages.prepare_setup()
-        with self._capture.separate_output(Environment()), self._file_reads.pause_watching():
+        with (
+            self._capture.separate_output(Environment()),
+            self._file_reads.pause_watching(),
+            self._packages.accept_setup(),
+        ):
             yield
             self._library_settings.accept_setup()
             self._library_state.installed_code.record_imports(None)

@@ -17,7 +17,6 @@ from zarr.core.buffer.cpu import Buffer
 from zarr.core.metadata import ArrayV2Metadata, ArrayV3Metadata
 from zarr.storage import MemoryStore, StorePath
 
-from reorder.files.user_codecs import CheckedCodec
 from reorder.files.zarr_layout import (
     CellShape,
     ChunkCodec,
@@ -27,7 +26,6 @@ from reorder.files.zarr_layout import (
     get_selection_slices,
 )
 from reorder.protocol.grid import Grid, Region, encode_chunks, make_full_region, make_regular_chunks
-from reorder.user_code.module_constants import capture_constants
 
 _BLOSC_SHUFFLES = {"noshuffle": 0, "shuffle": 1, "bitshuffle": 2}
 _BYTE_COMPRESSORS = (
@@ -98,18 +96,6 @@ def _get_codecs(metadata: ArrayV2Metadata | ArrayV3Metadata) -> tuple[Any, ...]:
     return metadata.codecs
 
 
-def _list_module_names(codecs: tuple[Any, ...]) -> list[str]:
-    names = [base.__module__ for codec in codecs for base in type(codec).__mro__]
-    for codec in codecs:
-        names += _list_module_names(codec.codecs) if isinstance(codec, ShardingCodec) else []
-    return names
-
-
-def _make_general_codec(metadata: ArrayV2Metadata | ArrayV3Metadata) -> ChunkCodec:
-    constants = capture_constants(_list_module_names(_get_codecs(metadata)))
-    return CheckedCodec(GeneralCodec(metadata), constants) if constants else GeneralCodec(metadata)
-
-
 def _is_standard_codec(codec: Any) -> bool:
     """Another codec may be registered only in the client."""
     if isinstance(codec, ShardingCodec):
@@ -173,7 +159,7 @@ def get_layout(array: zarr.Array[Any]) -> ZarrLayout:
         chunk_shape=chunk_shape,
         is_sharded=is_sharded,
         key_format=metadata.encode_chunk_key(placeholders),
-        codec=codec or _make_general_codec(_make_file_metadata(metadata, first_shape)),
+        codec=codec or GeneralCodec(_make_file_metadata(metadata, first_shape)),
     )
 
 

@@ -131,7 +131,7 @@ def create_function(
         )
     code = _load_code(code_data)
     namespace = owner if isinstance(owner, dict) else vars(owner)
-    namespace["__builtins__"] = builtins
+    namespace["__builtins__"] = scope.builtins if (scope := get_task_scope()) else builtins
     return FunctionType(code, namespace, None, None, cells or tuple([CellType() for _ in code.co_freevars]))
 
 

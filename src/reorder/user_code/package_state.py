@@ -18,9 +18,12 @@ from types import FunctionType, ModuleType
 from typing import Any, ClassVar, NamedTuple
 from weakref import WeakSet
 
+from reorder.user_code.cache_entries import Entry, read_cache_entries
 from reorder.user_code.cached_values import (
     ExpectedValue,
     compute_deep_digest,
+    has_cached_tables,
+    is_cached_getter,
     make_mismatch_error,
     read_cached_result,
     read_cached_tables,
@@ -198,6 +201,7 @@ class PackageState:
         self._watch: ScopeWatch | None = None
         """Of the last task."""
         self._cached_functions = WeakSet[Any]()
+        self._setup_entries: dict[Any, list[Entry]] = {}
         self._assignments = self._assigned_code = b""
         self._assignment_undos: list[_Write] = []
         self._task_assignment_undos: list[_Write] = []
@@ -251,6 +255,8 @@ class PackageState:
         self._verified_values.clear()
         for function in self._cached_functions:
             function.cache_clear()
+            if entries := self._setup_entries.get(function):
+                write_cached_entries(function, entries)
         self._assignment_undos += map(_Write.apply_write, _load_writes(data))
         self._assignments = data
         for dispatcher in [item for watch in self._watches.values() for item in watch.dispatchers]:
@@ -259,11 +265,18 @@ class PackageState:
             self._watch.accept_changes()
             self._watch.take_called_functions()
 
-    def prepare_setup(self) -> None:
-        """Undo everything, so that a setup sees a fresh import and its changes become the new baseline."""
+    @contextmanager
+    def accept_setup(self) -> Iterator[None]:
+        """Surround a setup with this: it sees a fresh import, and no reset undoes its changes."""
         self.reset_packages(b"")
         self._watches.clear()
         self._watch = None
+        yield
+        self._setup_entries = {
+            item: read_cache_entries(item)
+            for item in gc.get_objects()
+            if (is_cached_getter(item) or has_cached_tables(item)) and is_inspected_module(item.__module__)
+        }
 
     def assign_for_task(self, pickles: tuple[bytes, bytes]) -> None:
         """pickles is Assignments.per_task. Call this in the task's context."""

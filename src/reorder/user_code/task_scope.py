@@ -1,5 +1,6 @@
 """The user's modules and classes during one task. All pickles that the task loads share them."""
 
+import builtins
 import functools
 import sys
 from collections.abc import Iterator
@@ -20,6 +21,7 @@ class TaskScope(MetaPathFinder, Loader):
         self.sources = sources
         self.replaced_modules: dict[str, ModuleType | None] = {}
         self.rebuilt_modules: dict[str, ModuleType] = {}
+        self.builtins: Any = builtins
         self.main_module = ModuleType("__main__")
         self.classes: dict[type, bool] = {}
         """The classes that have been reset for this task. The value tells whether one is complete."""
@@ -46,6 +48,7 @@ class TaskScope(MetaPathFinder, Loader):
         return spec
 
     def exec_module(self, module: ModuleType) -> None:
+        vars(module)["__builtins__"] = self.builtins
         execute_source(self.sources[module.__name__], vars(module))
 
 

@@ -9,11 +9,12 @@ from numcodecs.abc import Codec
 from zarr.abc.codec import BaseCodec
 from zarr.abc.store import Store
 
-from reorder.files.captured_reader import CapturedObject, load_captured_store
+from reorder.files.captured_reader import CapturedObject, load_captured_store, pickle_definitions
 from reorder.files.object_store.fsspec_clients import make_s3_task_options
 from reorder.primitives.payload import Payload
 from reorder.primitives.public_pickles import MISSING_SOURCE_PICKLE, make_public_pickle, raise_missing_source
 from reorder.primitives.remote import PrivatePayload, RemotePayload, RemoteSourcePickle
+from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE
 from reorder.user_code.user_modules import is_user_code
 
 
@@ -24,19 +25,15 @@ def is_store_or_file_system(value: object) -> bool:
 
 
 class _SourcePickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, file: io.BytesIO, captures_stores: bool = True) -> None:
-        super().__init__(file)
-        self._captures_stores = captures_stores
-        self.is_remote = False
-        self.has_script_class = False
+    captures_stores = True
+    is_remote = False
 
     def reducer_override(self, value: Any) -> Any:
         is_store = is_store_or_file_system(value)
         self.is_remote |= is_store or (type(value) is CapturedObject and value.is_remote)
-        self.has_script_class |= isinstance(value, type) and value.__module__ == "__main__"
         if (
             (is_store or isinstance(value, Codec | BaseCodec))
-            and self._captures_stores
+            and self.captures_stores
             and is_user_code(type(value))
             and (store := capture_user_object(value))
         ):
@@ -47,10 +44,24 @@ class _SourcePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return super().reducer_override(value)
 
 
+class _ObjectPickler(_SourcePickler):
+    captures_stores = False
+
+    def __init__(self, file: io.BytesIO) -> None:
+        super().__init__(file)
+        self.definitions: dict[Any, int] = {}
+
+    def persistent_id(self, value: Any) -> int | None:
+        is_definition = is_user_code(value.__wrapped__ if type(value) is CACHED_FUNCTION_TYPE else value)
+        return self.definitions.setdefault(value, len(self.definitions)) if is_definition else None
+
+
 def capture_user_object(value: object) -> CapturedObject | None:
-    """Return None if the pickle of value has no class of the script. A module travels by name."""
-    (pickler := _SourcePickler(buffer := io.BytesIO(), captures_stores=False)).dump(value)
-    return CapturedObject(buffer.getvalue(), pickler.is_remote) if pickler.has_script_class else None
+    """Return None if the pickle of value has no class or function of the user."""
+    (pickler := _ObjectPickler(buffer := io.BytesIO())).dump(value)
+    if not pickler.definitions:
+        return None
+    return CapturedObject(buffer.getvalue(), pickle_definitions(list(pickler.definitions)), pickler.is_remote)
 
 
 def _create_file_system(file_system_type: Any, options: dict[str, Any]) -> Any:

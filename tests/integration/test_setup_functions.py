@@ -1,0 +1,198 @@
+"""Client.register_setup gives every executor of later launches the state that cannot travel."""
+
+import csv
+import os
+import time
+
+import numcodecs
+import numpy as np
+import psutil
+import pytest
+import xarray as xr
+import zarr
+
+import reorder as ro
+from tests.capacity_support import VALUES, connect_with_capacity, count_recomputed_tiles, open_archive
+from tests.integration.test_installed_packages import client as client
+from tests.integration.test_installed_packages import cluster as cluster
+from tests.integration.test_installed_packages import install_module as install_module
+from tests.integration.test_installed_packages import root as root
+from tests.integration.test_object_graph import define_program as define_program
+from tests.integration.test_user_modules import write_module as write_module
+from tests.support import wait_until
+
+
+@pytest.fixture(autouse=True)
+def remove_dialect():
+    yield
+    if "offset" in csv.list_dialects():
+        csv.unregister_dialect("offset")
+
+
+def make_setup(offset):
+    """The dialects of csv are in compiled code, where no comparison finds them."""
+    return lambda: csv.register_dialect("offset", delimiter=str(offset))
+
+
+def add_offset(tile):
+    return tile + (int(csv.get_dialect("offset").delimiter) if "offset" in csv.list_dialects() else 0)
+
+
+def get_offsets():
+    return set(ro.map_blocks(add_offset, ro.zeros(8, chunks=1), dtype=float).compute().tolist())
+
+
+def test_setups_apply_in_program_order_and_not_to_the_next_client(cluster):
+    with ro.connect(cluster.address, mode="deferred", min_block_elements=1) as client:
+        results = []
+        for offset in (1, 2):
+            results.append(ro.map_blocks(add_offset, ro.zeros(8, chunks=1), dtype=float))
+            client.register_setup(make_setup(offset))
+            assert add_offset(0) == offset
+        assert [set(item.compute().tolist()) for item in results] == [{0}, {1}]
+        assert get_offsets() == {2}
+    with ro.connect(cluster.address, min_block_elements=1):
+        assert get_offsets() == {0}
+
+
+def test_a_replaced_executor_runs_the_setups_and_their_output_is_shown_once(client, capfd):
+    client.register_setup(lambda: print("ready") or make_setup(3)())
+    for pid in set(ro.map(lambda _: os.getpid(), range(8))):
+        psutil.Process(pid).kill()
+    assert get_offsets() == {3}
+    with pytest.raises(ZeroDivisionError):
+        ro.map(lambda item: csv.unregister_dialect("offset") or 1 / item, [0] * 8)
+    assert get_offsets() == {3}
+    assert capfd.readouterr().out.count("ready") == 1
+
+
+@pytest.mark.long
+def test_a_node_that_joins_later_runs_the_setups():
+    with ro.LocalCluster(1, executors_per_node=1) as cluster, ro.connect(cluster.address) as client:
+        client.register_setup(make_setup(4))
+        cluster.add_node()
+        wait_until(lambda: client.get_stats()["node_count"] == 2)
+        results = ro.map(lambda item: (os.getppid(), add_offset(item)), [0] * 64)
+        assert [len({pid for pid, _ in results}), {offset for _, offset in results}] == [2, {4}]
+
+
+@pytest.mark.parametrize("fails_in_client", [True, False])
+def test_a_setup_that_raises_is_not_registered(client, fails_in_client):
+    client_pid, values = os.getpid(), ro.arange(8, chunks=1)
+
+    def fail_after_change():
+        make_setup(9)()
+        if (os.getpid() == client_pid) == fails_in_client:
+            raise LookupError("no license")
+
+    client.register_setup(make_setup(1))
+    with pytest.raises(LookupError, match="no license"):
+        client.register_setup(fail_after_change)
+    assert get_offsets() == {1}
+    assert values.sum().item() == 28
+
+
+def test_a_setup_that_fails_later_is_raised_by_a_launch_until_it_is_repaired(client, tmp_path):
+    (path := tmp_path / "offset").write_text("5")
+    client.register_setup(lambda: make_setup(path.read_text())())
+    path.unlink()
+    for pid in set(ro.map(lambda _: os.getpid(), range(8))):
+        psutil.Process(pid).kill()
+    with pytest.raises(FileNotFoundError) as raised:
+        get_offsets()
+    assert "The setup function" in "".join(raised.value.__notes__)
+    assert (ro.ones(8, chunks=1) + 1).sum().item() == 16
+    path.write_text("5")
+    assert get_offsets() == {5}
+
+
+def test_invalid_setups_are_refused_before_they_run(client):
+    with pytest.raises(TypeError, match="must be callable"):
+        client.register_setup("setup.py")
+    table = np.zeros(1 << 18)
+    with pytest.raises(ValueError, match="MAX_SETUP_BYTES"):
+        client.register_setup(lambda: table.fill(1))
+    assert not table.any()
+
+
+def test_a_setup_may_have_effects_and_its_executor_stays_confined(client, tmp_path):
+    client.register_setup(lambda: (tmp_path / str(os.getpid())).touch())
+    pids = ro.map(lambda _: os.getpid(), range(8))
+    assert {*pids, os.getpid()} == {int(path.name) for path in tmp_path.iterdir()}
+    with pytest.raises(ZeroDivisionError), ro.deferred():
+        ro.map_blocks(lambda tile: time.sleep(0.3) or 1 // int(tile[0]), ro.zeros(1), dtype=int)
+        ro.map_blocks(lambda tile: (tmp_path / "late").touch() or tile, ro.zeros(8, chunks=1), dtype=float)
+    assert not (tmp_path / "late").exists()
+
+
+@pytest.mark.parametrize("location", ["script", "module", "source"])
+def test_each_process_has_its_own_handle_and_no_discarded_task_writes_to_it(
+    client, define_program, tmp_path, location
+):
+    source = f"""
+        import time
+        LOG = None
+        def open_log():
+            global LOG
+            LOG = LOG or open("{tmp_path}/log", "ab", buffering=0)
+        def fail_slowly(tile): time.sleep(0.3); raise KeyError
+        def function(tile): return tile + LOG.write(b"x")
+    """
+    program = define_program(source, location)
+    client.register_setup(program.open_log)
+    with program.LOG:
+        with pytest.raises(KeyError), ro.deferred():
+            ro.map_blocks(program.fail_slowly, ro.zeros(1), dtype=float)
+            ro.map_blocks(program.function, ro.zeros(8, chunks=1), dtype=float)
+        assert (tmp_path / "log").read_text() == ""
+        assert ro.map(program.function, range(4)) == [1, 2, 3, 4]
+    assert (tmp_path / "log").read_text() == "xxxx"
+
+
+def test_later_changes_of_the_program_apply_on_top_of_a_setup(client, install_module, monkeypatch):
+    module = install_module("setup_state", "SCALE, NAMES, HANDLE = 1, [], None")
+    monkeypatch.setenv("SETUP_REGION", "north")
+
+    def configure():
+        module.SCALE, module.HANDLE = 2, (item for item in ())
+        module.NAMES.append(os.environ["SETUP_REGION"])
+        np.set_printoptions(precision=3)
+        xr.set_options(display_width=50)
+
+    def read_state(_):
+        options = np.get_printoptions()["precision"], xr.get_options()["display_width"]
+        return module.SCALE, module.NAMES, bool(module.HANDLE), options
+
+    with np.printoptions(), xr.set_options(display_width=80):
+        client.register_setup(configure)
+        assert ro.map(read_state, range(4)) == [(2, ["north"], True, (3, 50))] * 4
+    module.SCALE = 1
+    assert ro.map(read_state, range(4)) == [(1, ["north"], True, (8, 80))] * 4
+
+
+def test_a_read_runs_after_the_setups(client, tmp_path):
+    class OffsetCodec(numcodecs.abc.Codec):
+        codec_id = "test_offset"
+
+        def encode(self, buffer):
+            return np.frombuffer(buffer)
+
+        def decode(self, buffer, out=None):
+            return add_offset(np.frombuffer(buffer))
+
+    numcodecs.register_codec(OffsetCodec)
+    zarr.create_array(tmp_path, data=np.ones(4000), chunks=(1000,), zarr_format=2, filters=[OffsetCodec()])
+    client.register_setup(make_setup(2))
+    assert ro.from_zarr(tmp_path).mean().item() == 3
+
+
+@pytest.mark.long
+def test_a_recomputed_result_keeps_the_setups_of_its_launch(cluster, tmp_path):
+    with connect_with_capacity(cluster, 0.4) as client:
+        client.register_setup(make_setup(1))
+        result = open_archive(tmp_path).map_blocks(add_offset, dtype=float)
+        client.register_setup(make_setup(5))
+        np.testing.assert_array_equal(result.max(axis=0).compute(), VALUES.max(axis=0) + 1)
+        maxima = result.map_blocks(lambda tile: add_offset(tile[:, :1, :1]), dtype=float, chunks=(2, 1, 1))
+        np.testing.assert_array_equal(maxima.compute(), VALUES[:, :1, :1] + 1 + 5)
+        assert count_recomputed_tiles(client)
