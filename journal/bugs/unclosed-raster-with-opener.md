@@ -1,12 +1,12 @@
-# An unclosed raster with an opener crashes the exit (open)
+# A raster with an opener crashed the client
 
-- **Found by:** a lead from the test of the fixes.
-- **Symptom:** A program that leaves a raster with `opener=` of fsspec's HTTP file system open ends with a segmentation fault, after its
-  `atexit` functions. rioxarray 0.19 with rasterio 1.4.4 does the same without a client. A closed raster, or one that is collected earlier, did not crash.
-  Separately, a client aborted with `std::length_error` inside `open_rasterio` when the opener's first read of a mask file failed.
-- **Cause:** rasterio gives GDAL a borrowed reference to the Python file. During finalization, its `pyopener_close` frees that object twice.
-- **Fix:** None. Tasks close their dataset after each read, and so does every other test that has an opener.
-- **Failed attempts:** Keeping rasterio's table of open files alive did not prevent the crash. Closing the datasets in an `atexit` function was
-  rejected: it could run, and crash, before the client's final commit.
-- **Cost:** None.
-- **Test:** `tests/known_issues/test_raster_openers.py`, an expected failure.
+- **Symptom:** A program that left rasters with `opener=` open ended with a segmentation fault, after its `atexit` functions. A failed read of
+  the opener's file aborted the process with `std::length_error`. rioxarray 0.19 with rasterio 1.4.4 does both without a client.
+- **Cause:** rasterio gives GDAL a borrowed reference to the Python file, and keeps the file alive in a dictionary whose key it is. The
+  interpreter's finalization frees that dictionary. Two files of fsspec with one path are also equal keys, so opening a raster twice
+  freed a file that GDAL still used.
+- **Fix:** While a client is connected, `rasterio.open` wraps each such file in a proxy that compares by identity. During an
+  opening or a read of rioxarray, a read error becomes a short read, and is raised afterwards. An `atexit` function closes the datasets; the final commit does not use them.
+- **Failed attempts:** Keeping rasterio's dictionary alive. Closing in `atexit` alone, which raised `SystemError` for the equal keys.
+- **Remainder:** A failed read in the program's own `dataset.read` behaves as without a client.
+- **Test:** `tests/known_issues/test_raster_openers.py`.

@@ -1,17 +1,18 @@
 """netCDF-C is not thread-safe, and the garbage collector closes an unclosed netCDF4.Dataset."""
 
 import gc
+import os
 import threading
 import weakref
 
 import pytest
 
 from reorder.driver.frontend.session import get_session
+from reorder.driver.netcdf_finalizers import MAX_PROMOTED_FILE_COUNT
 
 
 @pytest.mark.long
 @pytest.mark.usefixtures("client")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any thread that allocates can collect garbage")
 def test_driver_thread_closes_no_netcdf_file(tmp_path):
     netcdf, backend, thread_names = pytest.importorskip("netCDF4"), get_session().backend, []
     is_collected = threading.Event()
@@ -27,3 +28,23 @@ def test_driver_thread_closes_no_netcdf_file(tmp_path):
     finally:
         gc.enable()
     assert "reorder-driver" not in thread_names
+    gc.collect()
+    assert thread_names == ["MainThread"]
+
+
+@pytest.mark.usefixtures("client")
+def test_files_that_the_driver_thread_skips_are_closed(tmp_path):
+    netcdf, backend = pytest.importorskip("netCDF4"), get_session().backend
+    with netcdf.Dataset(tmp_path / "a.nc", "w", format="NETCDF3_CLASSIC") as dataset:
+        dataset.createVariable("t", "f4")
+    initial_count = len(os.listdir("/proc/self/fd"))
+    gc.disable()
+    try:
+        for _ in range(3 * MAX_PROMOTED_FILE_COUNT):
+            netcdf.Dataset(tmp_path / "a.nc")
+            backend.post_call(gc.collect, 0)
+            backend.post_call((is_collected := threading.Event()).set)
+            is_collected.wait()
+        assert len(os.listdir("/proc/self/fd")) - initial_count < 1.5 * MAX_PROMOTED_FILE_COUNT
+    finally:
+        gc.enable()

@@ -26,9 +26,6 @@ with ro.LocalCluster(1, "256MiB", executors_per_node=1) as cluster, ro.connect(c
 """
 
 
-@pytest.mark.xfail(
-    strict=False, raises=subprocess.CalledProcessError, reason="a use after free, which need not crash"
-)
 def test_program_exits_with_unclosed_rasters(tmp_path):
     write_constant_file(tmp_path / "a.tif", 1)
     with start_server(SERVER_PROGRAM, tmp_path) as url:
@@ -36,3 +33,31 @@ def test_program_exits_with_unclosed_rasters(tmp_path):
         assert (
             subprocess.check_output([sys.executable, "-c", program], text=True, cwd=tmp_path).strip() == "4"
         )
+
+
+FAILING_PROGRAM = """
+import io
+
+import rasterio
+import rioxarray
+
+import reorder as ro
+
+
+class FailingFile(io.FileIO):
+    def read(self, size=-1):
+        raise ConnectionError
+
+
+with ro.LocalCluster(1, "256MiB", executors_per_node=1) as cluster, ro.connect(cluster):
+    try:
+        rioxarray.open_rasterio("a.tif", opener=lambda path, mode="rb": FailingFile(path))
+    except OSError as error:
+        print(type(error).__name__)
+"""
+
+
+def test_failed_read_of_an_opener_raises(tmp_path):
+    write_constant_file(tmp_path / "a.tif", 1)
+    output = subprocess.check_output([sys.executable, "-c", FAILING_PROGRAM], text=True, cwd=tmp_path)
+    assert output.strip() == "ConnectionError"

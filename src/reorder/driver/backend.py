@@ -12,6 +12,7 @@ import uvloop
 
 from reorder.bulk.in_process import DriverBulkClient
 from reorder.driver.core.machine import DriverCore
+from reorder.driver.netcdf_finalizers import protect_netcdf_files
 from reorder.driver.settings import Settings
 from reorder.errors import ClusterError
 from reorder.protocol.bulk import ConnectionRequest
@@ -54,6 +55,7 @@ class ThreadBackend:
 
     def start_thread(self) -> None:
         """Begin to attach. Call close afterwards, also if this is interrupted."""
+        protect_netcdf_files()
         self._thread.start()
         asyncio.run_coroutine_threadsafe(self._start(self._connection, self._settings), self._loop).result()
 

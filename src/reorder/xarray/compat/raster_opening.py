@@ -9,6 +9,7 @@ from reorder.files.backend_source import list_raster_files
 from reorder.files.gdal_options import capture_gdal_credentials, capture_gdal_options, resolve_virtual_path
 from reorder.files.remote_rasters import OPENER_PREFIX, find_remote_file
 from reorder.xarray.compat.patching import Original, Patch
+from reorder.xarray.compat.raster_openers import defer_read_errors
 from reorder.xarray.compat.readers import (
     check_object_version,
     get_object_info,
@@ -29,6 +30,7 @@ def _capture_configuration(reader: Any) -> object:
         return capture_gdal_options(reader), capture_gdal_credentials(reader)
 
 
+@defer_read_errors()
 def create_raster_reader(original: Original, reader: Any, *args: Any, **options: Any) -> None:
     """rioxarray.open_rasterio bypasses xarray's open_dataset."""
     original(reader, *args, **options)
@@ -62,7 +64,8 @@ def read_raster_window(original: Original, reader: Any, key: Any) -> Any:
                 stack.enter_context(raster.check_client_read(reader.manager, reader.lock))
             else:
                 stack.enter_context(raster.check_versions_afterwards(options))
-        return original(reader, key)
+        with defer_read_errors():
+            return original(reader, key)
 
 
 def list_patches() -> list[Patch]:

@@ -2,6 +2,7 @@
 
 import os
 import sys
+from functools import partial
 from traceback import walk_stack
 from typing import Any
 
@@ -10,6 +11,7 @@ from reorder.files.posix.staging import wait_for_publications
 from reorder.files.remote_rasters import clear_cache, find_remote_file
 from reorder.files.sessions import WriteBarrier
 from reorder.xarray.compat.patching import Original, Patch
+from reorder.xarray.compat.raster_openers import open_through_opener
 
 
 def _is_in_open_rasterio() -> bool:
@@ -32,6 +34,8 @@ def open_raster(original: Original, fp: Any, mode: Any = "r", *args: Any, **opti
     if path is not None and mode != "r":
         (barrier := WriteBarrier()).protect_readers([path])
         barrier.commit_launches()
+    if mode == "r" and (opener := options.get("opener")) is not None:
+        return open_through_opener(partial(original, fp, mode, *args, **options), opener)
     return original(fp, mode, *args, **options)
 
 
