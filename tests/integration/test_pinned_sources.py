@@ -1,5 +1,8 @@
 """A chunk of a source without versions keeps the values of its first read, or reading it raises."""
 
+import subprocess
+import sys
+
 import numpy as np
 import pytest
 import xarray as xr
@@ -7,6 +10,7 @@ import zarr
 from xarray.core import indexing
 
 import reorder as ro
+from tests import capacity_support
 from tests.integration.test_opened_versions import serve_directory
 
 pytestmark = [pytest.mark.long, pytest.mark.filterwarnings("ignore::UserWarning")]
@@ -128,3 +132,63 @@ def test_chunkings_of_an_engine_with_a_hidden_input_share_their_pins(client, tmp
     np.testing.assert_array_equal(opened.t[7::-2, [5, 0]].chunk(y=1).values, VALUES[7::-2, [5, 0]])
     with pytest.raises(ro.SourceChangedError, match=r"\[8:10, 0:3\] was modified"):
         opened.copy(deep=True).t[::2].chunk().sum().item()
+
+
+@pytest.mark.parametrize("side_effects", [False, True])
+def test_function_with_effects_gets_no_changed_values(client, tmp_path, url, side_effects):
+    def write_minimum(values):
+        (tmp_path / f"minimum {values.min()}").touch()
+        return values
+
+    stored = zarr.create_array(tmp_path / "source", data=VALUES, chunks=(5, 7))
+    array = ro.from_zarr(f"{url}/source")
+    assert array.sum().item() == VALUES.sum()
+    stored[7] = -1
+    with pytest.raises(ro.SourceChangedError, match="c/1/0"):
+        ro.map_blocks(write_minimum, array, dtype=float, side_effects=side_effects)
+    assert not (tmp_path / "minimum -1.0").exists()
+    stored[7] = VALUES[7]
+    ro.map_blocks(write_minimum, array, dtype=float, side_effects=side_effects)
+    assert (tmp_path / "minimum 36.0").exists()
+
+
+def test_pins_outlast_the_nodes_that_made_them(tmp_path, url):
+    stored = zarr.create_array(tmp_path, data=VALUES, chunks=(1, 7))
+    with (
+        ro.LocalCluster(nodes=3, executors_per_node=1, memory_limit="256MiB") as cluster,
+        ro.connect(cluster.address, min_block_elements=1),
+    ):
+        array = ro.from_zarr(url)
+        assert array.sum().item() == VALUES.sum()
+        cluster.kill_node(0)
+        np.testing.assert_array_equal(array.compute(), VALUES)
+        stored[3] = -1
+        with pytest.raises(ro.SourceChangedError, match="c/3/0"):
+            array.compute()
+
+
+NEXT_CLIENT_PROGRAM = """
+import sys, pytest, reorder as ro
+
+with ro.connect(sys.argv[1]) as client:
+    [array] = [client.get_published("a")] if sys.argv[2] == "publish" else client.recover_arrays().values()
+    assert array[-1].min().item() == -1
+    with pytest.raises(ro.SourceChangedError, match="after it was first read"):
+        array[0].min().item()
+"""
+
+
+@pytest.mark.parametrize("operation", ["publish", "sync"])
+def test_pins_of_a_reference_reach_the_next_client(tmp_path, url, operation):
+    values = capacity_support.VALUES
+    stored = zarr.create_array(tmp_path, data=values, chunks=(len(values) // 4, *values.shape[1:]))
+    with ro.LocalCluster(nodes=1, executors_per_node=1, memory_limit="256MiB") as cluster:
+        with capacity_support.connect_with_capacity(cluster, 0.5) as client:
+            array = ro.from_zarr(url)
+            assert array[0].min().item() == values[0].min()
+            if operation == "publish":
+                client.publish("a", array, allow_references=True)
+            else:
+                client.sync(durable=True, allow_references=True)
+        stored[:] = -1
+        subprocess.run([sys.executable, "-c", NEXT_CLIENT_PROGRAM, cluster.address, operation], check=True)

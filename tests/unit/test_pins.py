@@ -50,7 +50,7 @@ def test_cells_lie_within_tiles_and_within_one_step_of_the_leading_axis():
 
 
 def report_digests(key, source_pins, digests):
-    pin_registry.begin_task()
+    pin_registry.begin_task({})
     source_pins.check_digests(digests)
     return TaskOutput(key, *pin_registry.finish_task()[0])
 

@@ -204,7 +204,7 @@ class TaskRunner:
                 )
                 for output, memory in zip(stage.outputs, output_memories, strict=True)
             ]
-            pin_registry.begin_task()
+            pin_registry.begin_task(self._payloads if request.payloads else {})
             result = self._compute_outputs(request, stage, manifest, reader, outputs)
             result.outputs[:0] = pin_registry.finish_task()
         has_valid_tiles = result.status != TaskStatus.EXCEPTION or result.failures

@@ -19,6 +19,7 @@ from reorder.driver.frontend import publication
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch, Register
 from reorder.errors import ClusterMemoryError
+from reorder.files.object_store.credentials import embed_pins
 from reorder.files.patching import surround_patch
 from reorder.primitives.expressions import (
     Expression,
@@ -117,7 +118,7 @@ def publish_values(
         if not is_derived(values[index][0])
     ]
     values = [
-        (copies[index].get_expression() if index in copies else expression, tiles)
+        (copies[index].get_expression() if index in copies else embed_pins(expression), tiles)
         for index, (expression, tiles) in enumerate(values)
     ]
     session.publish(name, values, is_object)
@@ -214,6 +215,11 @@ def _store_large_references(session: Session, keys: Container[str]) -> list[tupl
                     launch.assign(register, reference.expression)
                 session.sync()
         remaining.append((register, region))
+    for register, _ in remaining:
+        if (expression := embed_pins(old := register.get_value().expression)) is not old:
+            with session.begin_launch("sync") as launch:
+                launch.assign(register, expression)
+            session.sync(durable=True)
     return [item for item in remaining if _reads_file(_select_region(*item))]
 
 

@@ -5,6 +5,7 @@ when the launch completes, in program order. See journal/decisions/pinned-source
 """
 
 import os
+import re
 import secrets
 import threading
 from collections.abc import Iterable, Mapping, Sequence
@@ -14,7 +15,7 @@ from typing import Any, Self
 import numpy as np
 from msgspec import Struct, msgpack
 from numpy.typing import NDArray
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64_digest, xxh3_64_intdigest, xxh3_128_digest
 
 from reorder.errors import SourceChangedError
 from reorder.primitives.digests import compute_digest
@@ -24,9 +25,15 @@ from reorder.primitives.source_io import read_counter
 from reorder.protocol.messages import FaultKind, TaskFault, TaskOutput
 
 PIN_CHANNEL = "pins"
+_TOKEN_PATTERN = re.compile(rb"reorder-pins:.{16}", re.DOTALL)
+"""Finds the tokens in the pickle of a source, which the driver's I/O thread must not load."""
 
 Table = NDArray[np.uint64]
 """One row per chunk: the hash of its label, and its digest. A table of pins is sorted by unique hashes."""
+
+
+def make_token(seed: bytes | None = None) -> bytes:
+    return b"reorder-pins:" + (secrets.token_bytes(16) if seed is None else xxh3_128_digest(seed))
 
 
 def compute_chunk_digest(values: NDArray[Any]) -> int:
@@ -60,6 +67,10 @@ class _Read(Struct, array_like=True):
     rows: bytes
     absent_labels: list[str]
 
+    def check_table(self, table: bytes) -> None:
+        if table and (index := _merge_rows(_decode_table(table), _decode_table(self.rows))[1]) is not None:
+            raise self.make_error(index)
+
     def make_error(self, index: int) -> SourceChangedError:
         label = self.labels.split("\n")[index]
         change = "removed" if label in self.absent_labels else "modified"
@@ -72,6 +83,7 @@ class PinRegistry:
     def __init__(self) -> None:
         self._tables: dict[bytes, Table] = {}
         self._task_reads: list[_Read] | None = None
+        self._task_tables: dict[bytes, bytes] = {}
         self.reset_lock()
 
     def reset_lock(self) -> None:
@@ -80,9 +92,18 @@ class PinRegistry:
     def get_table(self, token: bytes) -> Table:
         return self._tables.get(token, _decode_table(b""))
 
-    def begin_task(self) -> None:
-        """Collect the reads for the driver until finish_task, instead of comparing them."""
+    def encode_tables(self, pickles: Iterable[bytes]) -> dict[bytes, bytes]:
+        """Return the tables of the sources in pickles, as payloads by their digests."""
+        tokens = {token for data in pickles for token in _TOKEN_PATTERN.findall(data)} if self._tables else ()
+        tables = {token: self._tables[token].tobytes() for token in tokens if token in self._tables}
+        return {token + xxh3_64_digest(data): data for token, data in tables.items()}
+
+    def begin_task(self, payloads: Mapping[bytes, bytes]) -> None:
+        """Collect the reads for the driver until finish_task. payloads may hold results of encode_tables."""
         self._task_reads = []
+        self._task_tables = {
+            match[0]: data for digest, data in payloads.items() if (match := _TOKEN_PATTERN.match(digest))
+        }
 
     def finish_task(self) -> list[tuple[str, Any]]:
         reads, self._task_reads = self._task_reads, None
@@ -90,6 +111,7 @@ class PinRegistry:
 
     def add_read(self, read: _Read) -> None:
         if self._task_reads is not None:
+            read.check_table(self._task_tables.get(read.token, b""))
             self._task_reads.append(read)
         elif conflict := self._compare_reads([read], keeps_digests=True):
             raise conflict[1]
@@ -133,7 +155,7 @@ class Pins:
 
     name: str
     """Precedes the label of a chunk in an error message. It must not hold credentials."""
-    token: bytes = field(default_factory=lambda: secrets.token_bytes(16))
+    token: bytes = field(default_factory=make_token)
     published_table: bytes = b""
     """The digests that the client which published the source had pinned."""
 
@@ -146,10 +168,7 @@ class Pins:
         pairs = [(xxh3_64_intdigest(label.encode()), digest) for label, digest in digests.items()]
         rows = np.array(pairs, np.uint64)
         read = _Read(self.token, self.name, "\n".join(digests), rows.tobytes(), list(absent_labels))
-        if self.published_table:
-            index = _merge_rows(_decode_table(self.published_table), rows)[1]
-            if index is not None:
-                raise read.make_error(index)
+        read.check_table(self.published_table)
         pin_registry.add_read(read)
 
     def embed_table(self) -> Self:

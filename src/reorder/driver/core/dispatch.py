@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from reorder.driver.core.uploads import iterate_uploads
 from reorder.driver.entry import Entry, EntryState
+from reorder.primitives.pins import pin_registry
 from reorder.primitives.stage import encode_with_digests
 from reorder.protocol.bulk import DriverBulkNetwork
 from reorder.protocol.cluster import View
@@ -79,6 +80,8 @@ class Dispatcher:
         """Send entry, whose versions have ids. It raises one of ENCODING_ERRORS only before it has sent."""
         payloads: dict[bytes, bytes] = {}
         entry.descriptor = encode_with_digests(entry.make_descriptor(), payloads)
+        if entry.side_effects:  # The comparison at completion would follow the effects.
+            payloads |= pin_registry.encode_tables([entry.descriptor, *payloads.values()])
         if not payloads.keys() <= self._defined_digests:
             self._define_payloads(payloads)
         entry.sequence, entry.state = self._allocate_sequence(), EntryState.DISPATCHED

@@ -2,18 +2,23 @@
 
 import io
 import pickle
+from dataclasses import astuple
 from typing import Any, NoReturn
 
 import cloudpickle
+from msgspec.structs import replace
 from numcodecs.abc import Codec
 from zarr.abc.codec import BaseCodec
 from zarr.abc.store import Store
 
 from reorder.files.captured_reader import CapturedObject, load_captured_store, pickle_definitions
 from reorder.files.object_store.fsspec_clients import make_s3_task_options
+from reorder.primitives.expressions import Expression, Source
+from reorder.primitives.expressions.traversal import replace_sources
 from reorder.primitives.payload import Payload
+from reorder.primitives.pins import Pins, pin_registry
 from reorder.primitives.public_pickles import MISSING_SOURCE_PICKLE, make_public_pickle, raise_missing_source
-from reorder.primitives.remote import PrivatePayload, RemotePayload, RemoteSourcePickle
+from reorder.primitives.remote import PrivatePayload, RemotePayload, RemoteSourcePickle, has_missing_source
 from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE
 from reorder.user_code.user_modules import is_user_code
 
@@ -26,9 +31,12 @@ def is_store_or_file_system(value: object) -> bool:
 
 class _SourcePickler(cloudpickle.Pickler):  # type: ignore[misc]
     captures_stores = True
+    embeds_pins = False
     is_remote = False
 
     def reducer_override(self, value: Any) -> Any:
+        if self.embeds_pins and type(value) is Pins:
+            return Pins, astuple(value.embed_table())
         is_store = is_store_or_file_system(value)
         self.is_remote |= is_store or (type(value) is CapturedObject and value.is_remote)
         if (
@@ -73,9 +81,11 @@ def _raise_missing_credentials(type_name: str) -> NoReturn:
     raise_missing_source()
 
 
-def pack_source(source: object) -> Payload:
+def pack_source(source: object, embeds_pins: bool = False) -> Payload:
     """Return the payload of a Source expression."""
-    (pickler := _SourcePickler(buffer := io.BytesIO())).dump(source)
+    pickler = _SourcePickler(buffer := io.BytesIO())
+    pickler.embeds_pins = embeds_pins
+    pickler.dump(source)
     public_data = make_public_pickle(data := buffer.getvalue())
     if not pickler.is_remote:
         return (
@@ -85,3 +95,15 @@ def pack_source(source: object) -> Payload:
         )
     public_data = pickle.dumps(RemoteSourcePickle(public_data)) if public_data else MISSING_SOURCE_PICKLE
     return RemotePayload(pickle.dumps(RemoteSourcePickle(data)), public_data)
+
+
+def embed_pins(expression: Expression) -> Expression:
+    """Return expression with the digests of its pinned sources, which a later client then compares too."""
+
+    def repack_source(leaf: Source) -> Source:
+        tables = pin_registry.encode_tables([leaf.source.data]).values()
+        if all(table in leaf.source.data for table in tables) or has_missing_source(leaf):
+            return leaf
+        return replace(leaf, source=pack_source(leaf.source.load(), embeds_pins=True))
+
+    return replace_sources(expression, repack_source)

@@ -28,7 +28,7 @@ from reorder.files.object_store.event_loop import (
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient
 from reorder.files.posix.fingerprints import FileFingerprint, combine_clock_waits, take_fingerprint
 from reorder.files.zarr_metadata import decodes_alike, reduce_metadata
-from reorder.primitives.pins import Pins
+from reorder.primitives.pins import Pins, make_token
 from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.source_io import read_counter
 
@@ -113,7 +113,7 @@ class ObjectSnapshot:
     def __setstate__(self, state: dict[str, Any]) -> None:
         """Up to release 0.4, a store without versions had the time of its opening in place of pins."""
         if "pins" not in state and (state["versions"] is None or not state.get("is_verified", True)):
-            token = f"{state['path']} {state['opening_time']}".encode()
+            token = make_token(f"{state['path']} {state['opening_time']}".encode())
             state = {**state, "pins": Pins(f"{state['path']}/", token)}
         vars(self).update({name: state[name] for name in state.keys() & self.__dataclass_fields__})
 
