@@ -120,18 +120,13 @@ def write_parameter(directory, value):
             file.write(bytes([value]) * value)
 
 
-list_directory = os.listdir
-"""If read_parameter named listdir, a deferred launch would wait, and no route would be checked."""
-
-
 def read_parameter(directory, route):
     path = f"{directory}/0"
     if route == "size":
         return os.stat(path).st_size
     if route == "listing":
-        return len(list_directory(directory))
+        return len(os.listdir(directory))
     if route == "memory_map":
-        # With np.memmap, a deferred launch would wait, and no route would be checked.
         with open(path, "rb") as file:
             return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)[0]
     if route == "memoized":

@@ -10,12 +10,19 @@ from reorder.driver.core.machine import DriverCore
 from reorder.driver.core.observation import ObservationTracker
 from reorder.executor.library_state import LibraryState
 from reorder.executor.user_tasks import UserTaskMonitor
+from reorder.user_code import classification
 from reorder.user_code.process_state import ProcessState
 
 VARIABLE_NAME = "AUDIT_PLANTED_BUG"
 
 
 def ignore_file_reads():
+    for name, result in [
+        ("names_file_operation", False),
+        ("is_file_operation", False),
+        ("are_modules_deferred", True),
+    ]:
+        patch.object(classification, name, return_value=result).start()
     return patch.object(UserTaskMonitor, "_check_file_reads", lambda *arguments: None)
 
 

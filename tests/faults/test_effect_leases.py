@@ -11,6 +11,7 @@ import psutil
 import pytest
 
 import reorder as ro
+from reorder.user_code import deferral
 from tests.support import wait_until
 
 
@@ -43,7 +44,9 @@ def wait_for_commit(client):
 
 def write_when_released(tile, directory):
     """The first attempt waits for the file 'release'."""
-    is_first_attempt = not (directory / "node_pid").exists()
+    is_first_attempt = False
+    with suppress(FileExistsError), open(directory / "started", "x"):  # A read would make the launch wait.
+        is_first_attempt = True
     (directory / "temporary").write_text(str(os.getppid()))
     (directory / "temporary").rename(directory / "node_pid")
     while is_first_attempt and not (directory / "release").exists():
@@ -104,7 +107,8 @@ FAULTS = {
 @pytest.mark.long
 @pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.parametrize("command", ["sleep 60", "setsid env -i sleep 60"])
-def test_processes_that_a_task_has_started_end_with_it(cluster, tmp_path, fault, command):
+def test_processes_that_a_task_has_started_end_with_it(cluster, tmp_path, monkeypatch, fault, command):
+    monkeypatch.setattr(deferral, "DEFERRED_PACKAGES", deferral.DEFERRED_PACKAGES | {"subprocess"})
     with ro.connect(cluster.address, mode="deferred") as client:
         _result = ro.map_blocks(
             start_child_process, ro.zeros(1), tmp_path, command, dtype=float, side_effects=True

@@ -5,6 +5,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from contextlib import suppress
 
 import numpy as np
 import psutil
@@ -54,11 +55,20 @@ def test_task_of_dead_client_ends_before_effects_of_the_next(tmp_path):
             assert ro.map(psutil.pid_exists, [int(path.read_text())], side_effects=True) == [False]
 
 
+def count_started_tile(directory):
+    """Return how many tiles this node has started. Reading the log would make the launch wait."""
+    tile_count = 1
+    while True:
+        with suppress(FileExistsError), open(directory / f"started-{os.getppid()}-{tile_count}", "x"):
+            return tile_count
+        tile_count += 1
+
+
 def run_until_released(tile, directory, seconds, block_id=None):
     """Each node finishes six tiles, and then waits in the next for the file 'release'."""
     append_record(directory / "log", "begin", block_id[0], os.getppid())
     time.sleep(seconds)
-    is_waiting = sum(record[2] == str(os.getppid()) for record in read_records(directory / "log")) > 12
+    is_waiting = count_started_tile(directory) > 6
     while is_waiting and not (directory / "release").exists():
         time.sleep(0.01)
     append_record(directory / "log", "end", block_id[0], os.getppid())

@@ -2,25 +2,25 @@
 
 import contextlib
 import ctypes
+import logging
 import os
 import signal
 import time
 from pathlib import Path
-from unittest.mock import Mock
 
 import netCDF4
 import numpy as np
 import pandas as pd
 import pytest
+import scipy.io
+import scipy.signal
+import xarray as xr
 
 import reorder as ro
 from reorder.executor.messages import TaskStatus
 from reorder.protocol.messages import TaskProperties
 from tests.executor_support import ExecutorProcess
 from tests.integration.test_user_modules import write_module as write_module
-
-SETTLING_SECONDS = 0.05
-"""Exceeds the tolerance within which an earlier change counts as a later one."""
 
 
 @pytest.fixture(autouse=True)
@@ -32,19 +32,13 @@ def enter_directory(tmp_path, monkeypatch):
 def read_deferred(client, read_value, change_files, **options):
     """Return the task's value. It runs after change_files, unless its launch waits."""
     window, waiter = client.session.core.window, client.session.waiter
-    wait_for_completion, wait_for_entry = waiter.wait_for_completion, client.session.channel.wait_for_entry
+    wait_for_completion = waiter.wait_for_completion
     array = ro.asarray(np.zeros(1))
     client.sync()
-    time.sleep(SETTLING_SECONDS)
     with ro.deferred(), pytest.MonkeyPatch.context() as patches:
         patches.setattr(window, "_is_held", lambda entry, now: True)
         patches.setattr(
             waiter, "wait_for_completion", lambda entry: (patches.undo(), wait_for_completion(entry))
-        )
-        patches.setattr(
-            client.session.channel,
-            "wait_for_entry",
-            lambda *arguments: (patches.undo(), wait_for_entry(*arguments)),
         )
         array = ro.map_blocks(lambda tile: tile + read_value(), array, dtype=float, **options)
         change_files()
@@ -89,63 +83,75 @@ def test_a_task_whose_compiled_code_misses_a_file_is_not_adopted(tmp_path, read_
         assert executor.run_task(add_value, is_predicted=True).status == TaskStatus.PREMATURE_READ
 
 
-def test_a_python_file_that_a_library_reads_is_checked(client):
-    Path("scale_0.py").write_text("1")
-    with pytest.raises(ro.SourceChangedError):
-        read_deferred(
-            client,
-            lambda index=0: pd.read_csv(f"scale_{index}.py", header=None).iloc[0, 0],
-            lambda: Path("scale_0.py").write_text("2"),
-        )
+READERS = {
+    "open": lambda path: int(open(path).read()),  # noqa: SIM115
+    "pathlib": lambda path: int(Path(path).read_text()),
+    "method": lambda path, read_text=Path.read_text: int(read_text(Path(path))),
+    "size": lambda path: os.path.getsize(path),
+    "alias": lambda path, get_status=os.stat: get_status(path).st_size,
+    "numpy": lambda path: np.loadtxt(path),
+    "pandas": lambda path: pd.read_csv(path, header=None).iloc[0, 0],
+    "computed name": lambda path: getattr(np, "".join(["lo", "adtxt"]))(path),
+}
 
 
-@pytest.fixture
-def hide_clock_lead(client, monkeypatch):
-    """No node has reported its clock yet, so a deferred launch does not wait."""
-    monkeypatch.setattr(type(client.session.channel), "clock_lead", 0.0)
-
-
-@pytest.mark.usefixtures("hide_clock_lead")
-def test_a_named_file_is_checked_although_the_clock_of_the_client_is_ahead(client, monkeypatch):
-    (path := Path("scale.txt")).write_text("1")
-    monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 600)
-    with pytest.raises(ro.SourceChangedError):
-        read_deferred(client, lambda: float(path.read_text()), lambda: path.write_text("2"))
-
-
-@pytest.mark.long
-@pytest.mark.usefixtures("hide_clock_lead")
-def test_a_computed_path_is_checked_although_the_clock_of_the_client_is_ahead(client, monkeypatch):
-    def change_file():
-        time.sleep(2)  # The nodes know the client's clock only to within the latency of a launch.
-        path.write_text("2")
-
+@pytest.mark.parametrize("name", READERS)
+def test_a_deferred_function_reads_a_computed_path_at_its_line(client, name):
     (path := Path("scale_0")).write_text("1")
-    monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 600)
-    with pytest.raises(ro.SourceChangedError):
-        read_deferred(client, lambda index=0: int(Path(f"scale_{index}").read_text()), change_file)
-    assert read_deferred(client, lambda index=0: int(Path(f"scale_{index}").read_text()), lambda: None) == 2
+    read_path = READERS[name]
+    assert (
+        read_deferred(client, lambda index=0: read_path(f"scale_{index}"), lambda: path.write_text("22")) == 1
+    )
 
 
-@pytest.mark.usefixtures("hide_clock_lead")
-def test_an_unchanged_named_file_is_accepted_although_the_clocks_of_the_nodes_are_behind(client, monkeypatch):
-    (path := Path("scale.txt")).write_text("1")
-    monkeypatch.setattr("reorder.driver.core.dispatch.time", Mock(time=lambda: time.time() + 600))
-    assert read_deferred(client, lambda: float(path.read_text()), lambda: None) == 1
+def test_a_deferred_function_reads_with_scipy_at_its_line(client):
+    scipy.io.savemat("scale.mat", {"scale": 1})
+    assert (
+        read_deferred(client, lambda: scipy.io.loadmat("scale.mat")["scale"].item(), Path("scale.mat").unlink)
+        == 1
+    )
 
 
-@pytest.mark.parametrize("is_computed", [False, True])
-def test_a_later_change_is_not_read_if_the_nodes_report_the_lead_of_the_clock(
-    client, monkeypatch, is_computed
-):
-    def read_computed_path(index=0):
-        return int(Path(f"scale_{index}").read_text())
+def test_a_read_that_the_code_does_not_name_raises_after_the_line(client):
+    def read_scale():
+        return np.__getattribute__("loadtxt")("scale")
 
-    (path := Path("scale_0")).write_text("1")
-    monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 600)
-    read_value = read_computed_path if is_computed else lambda: int(path.read_text())
-    assert read_deferred(client, read_value, lambda: path.write_text("2")) == 1
-    assert read_deferred(client, read_value, lambda: None) == 2
+    Path("scale").write_text("1")
+    with pytest.raises(ro.SourceChangedError, match="outside deferred mode"):
+        read_deferred(client, read_scale, lambda: None)
+    assert ro.zeros(1).map_blocks(lambda tile: tile + read_scale(), dtype=float).item() == 1
+
+
+def append_line():
+    with open("log", "a") as file:
+        print("line", file=file)
+
+
+def wait_for_release():
+    while not os.path.exists("release"):
+        time.sleep(0.01)
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda: print("tile"),
+        lambda: logging.getLogger("own").info("tile"),
+        lambda: np.random.default_rng(0).normal(),
+        lambda: scipy.signal.detrend(np.arange(4.0)),
+        lambda: pd.Series([1.0], pd.date_range("2000", periods=1, tz="Europe/Paris")).rolling(1).mean(),
+        lambda: xr.DataArray([1.0]).mean(),
+        append_line,
+        wait_for_release,
+    ],
+)
+def test_a_deferred_function_that_reads_no_file_does_not_wait(client, function):
+    array = ro.asarray(np.zeros(1))
+    with ro.deferred():
+        result = array.map_blocks(lambda tile: (function(), 1 // 0), dtype=float)
+        Path("release").touch()
+        with pytest.raises(ZeroDivisionError):
+            result.item()
 
 
 def retarget_link():
@@ -160,23 +166,13 @@ def swap_directories():
 
 
 @pytest.mark.parametrize(("path", "change_files"), [("link", retarget_link), ("old/scale", swap_directories)])
-def test_a_chain_of_links_and_a_swapped_directory_are_checked(client, path, change_files):
+def test_a_chain_of_links_and_a_swapped_directory_are_read_at_the_line(client, path, change_files):
     for name, text in [("old", "1"), ("new", "2")]:
         Path(name).mkdir()
         Path(name, "scale").write_text(text)
     Path("latest").symlink_to("old")
     Path("link").symlink_to("latest/scale")
-    with pytest.raises(ro.SourceChangedError):
-        read_deferred(client, lambda: float(Path(path).read_text()), change_files)
-
-
-def test_a_function_that_writes_elsewhere_has_its_listing_checked(client, tmp_path):
-    def count_files(list_directory=os.listdir):  # A function that names listdir is not deferred.
-        (tmp_path / "report").write_text("done")
-        return len(list_directory())
-
-    with pytest.raises(ro.SourceChangedError):
-        read_deferred(client, count_files, Path("next_year").touch, side_effects=True)
+    assert read_deferred(client, lambda: float(Path(path).read_text()), change_files) == 1
 
 
 @pytest.mark.long

@@ -13,7 +13,7 @@ import xarray as xr
 import zarr
 
 import reorder as ro
-from reorder.user_code import client_settings
+from reorder.user_code import client_settings, deferral
 from reorder.user_code.package_scope import find_dependencies
 from tests.capacity_support import VALUES, connect_with_capacity
 from tests.fusion_support import force_fusion, pause_dispatch
@@ -568,6 +568,7 @@ def test_a_function_of_a_package_is_not_fused(client, install_module, monkeypatc
             return tile + offsets["current"]
     """
     add_offset = install_module("stepping", source).add_offset
+    monkeypatch.setattr(deferral, "DEFERRED_PACKAGES", deferral.DEFERRED_PACKAGES | {"stepping"})
     force_fusion(client, monkeypatch, "deferred")
     array = ro.map_blocks(add_offset, ro.asarray(np.zeros(4), chunks=1), 0, dtype=float)
     client.sync()

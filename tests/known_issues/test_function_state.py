@@ -14,7 +14,6 @@ import pandas as pd
 import pytest
 
 import reorder as ro
-from reorder.driver.frontend import submission
 from tests.integration.test_function_files import read_deferred
 from tests.integration.test_installed_packages import client as client
 from tests.integration.test_installed_packages import cluster as cluster
@@ -79,30 +78,22 @@ def test_a_successful_launch_leaves_no_change_in_numpy(client):
     assert ro.map(count_items, range(12)) == expected
 
 
-@OPEN_BUG
 def test_a_computed_path_is_checked_although_the_clock_of_its_server_is_behind(client, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (path := Path("scale_0")).write_text("1")
-    # The client and the nodes agree on the time of a dispatch, but the line has a later time than the files.
-    clock = SimpleNamespace(**vars(time) | {"time": lambda: time.time() + 600})
-    monkeypatch.setattr(submission, "time", clock)
-    with suppress(ro.SourceChangedError):
-        assert (
-            read_deferred(
-                client, lambda index=0: int(Path(f"scale_{index}").read_text()), lambda: path.write_text("2")
-            )
-            == 1
-        )
+    monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 600)
+    value = read_deferred(
+        client, lambda index=0: int(Path(f"scale_{index}").read_text()), lambda: path.write_text("2")
+    )
+    assert value == 1
 
 
-@OPEN_BUG
 def test_a_directory_into_which_a_deferred_function_writes_is_checked(client, tmp_path):
     def count_inputs(list_directory=os.listdir):
         (tmp_path / "report").write_text("done")
         return list_directory(tmp_path).count("next.input")
 
-    with suppress(ro.SourceChangedError):
-        assert read_deferred(client, count_inputs, (tmp_path / "next.input").touch, side_effects=True) == 0
+    assert read_deferred(client, count_inputs, (tmp_path / "next.input").touch, side_effects=True) == 0
 
 
 def test_a_large_captured_set_has_the_exact_type(client):

@@ -7,8 +7,10 @@ from math import inf
 import numpy as np
 
 from reorder.protocol.messages import TaskProperties
+from reorder.user_code.deferral import DEFERRED_PACKAGES
 
 __reorder_installed__ = True  # Pickle by reference, because the simulator shares TaskCapture.state.
+DEFERRED_PACKAGES.add("tests")  # The launch of any other installed function waits in deferred mode.
 
 INVALID_VALUE = 0x5EED_0BAD_5EED
 

@@ -5,7 +5,6 @@ import decimal
 import os
 import random
 import signal
-import subprocess
 import sys
 import time
 import warnings
@@ -25,8 +24,8 @@ from reorder.primitives.exceptions import decode_exception, decode_task_output
 from reorder.primitives.payload import pack_importable, pack_object
 from reorder.protocol.dispatch_level import DispatchLevel, intersect_levels
 from reorder.protocol.messages import TaskProperties
+from reorder.user_code.cached_files import TIMESTAMP_TOLERANCE
 from reorder.user_code.classification import declare_irreproducible
-from reorder.user_code.file_times import wait_until_files_are_old
 from tests.executor_support import ExecutorProcess, open_socket
 
 
@@ -65,21 +64,21 @@ READERS = {
 @pytest.mark.long
 @pytest.mark.parametrize("side_effects", [False, True])
 @pytest.mark.parametrize("route", READERS)
-def test_a_file_that_changed_after_the_launch_raises(executor, tmp_path, route, side_effects):
+def test_a_read_after_the_launch_has_returned_raises(executor, tmp_path, route, side_effects):
     read_parameter = READERS[route]
 
     def add_parameter(tile):
         return tile + read_parameter(tmp_path)
 
     write_parameter(tmp_path, 0.0)
-    wait_until_files_are_old(pack_object(add_parameter).get_manifest())
-    options = {"return_time": time.time(), "side_effects": side_effects}
-    result = executor.run_task(add_parameter, **options)
+    result = executor.run_task(add_parameter, side_effects=side_effects)
     assert result.status == TaskStatus.SUCCESS and TaskProperties.READS_FILES in result.summary.properties
     assert executor.run_task(add_parameter, is_predicted=True).status == TaskStatus.PREMATURE_READ
-    write_parameter(tmp_path, 1.0)
-    error, _ = decode_exception(executor.run_task(add_parameter, **options).detail)
-    assert isinstance(error, SourceChangedError) and str(tmp_path) in str(error)
+    assert pack_object(add_parameter).get_manifest().can_read_files
+    if route != "C library":  # An executor cannot see this read, so only the wait protects it.
+        result = executor.run_task(add_parameter, side_effects=side_effects, has_returned=True)
+        error, _ = decode_exception(result.detail)
+        assert isinstance(error, SourceChangedError) and str(tmp_path) in str(error)
 
 
 def test_a_task_that_stops_before_its_first_tile_has_read_no_file(tmp_path):
@@ -90,36 +89,10 @@ def test_a_task_that_stops_before_its_first_tile_has_read_no_file(tmp_path):
             file.write("line")
         return tile
 
-    return_time = time.time() - 1
     path.write_text("")
     with ExecutorProcess(tmp_path) as executor:  # A new one sees the request to stop before its task.
-        result = executor.run_task(append_line, is_stopped=True, side_effects=True, return_time=return_time)
+        result = executor.run_task(append_line, is_stopped=True, side_effects=True, has_returned=True)
     assert (result.status, path.read_text()) == (TaskStatus.STOPPED, "")
-
-
-def test_a_retargeted_link_and_a_swapped_directory_count_as_changes(executor, tmp_path):
-    for name in ("first", "second", "third"):
-        (tmp_path / name).mkdir()
-        np.save(tmp_path / name / "table.npy", 1.0)
-    (tmp_path / "link").symlink_to("first")
-
-    def retarget_link():
-        (tmp_path / "link").unlink()
-        (tmp_path / "link").symlink_to("second")
-
-    def swap_directories():
-        (tmp_path / "second").rename(tmp_path / "old")
-        (tmp_path / "third").rename(tmp_path / "second")
-
-    def add_table(tile):
-        return tile + np.load(tmp_path / "link/table.npy")
-
-    for change_path in (retarget_link, swap_directories):
-        wait_until_files_are_old(pack_object(add_table).get_manifest())
-        return_time = time.time()
-        assert executor.run_task(add_table, return_time=return_time).status == TaskStatus.SUCCESS
-        change_path()
-        assert executor.run_task(add_table, return_time=return_time).status == TaskStatus.EXCEPTION
 
 
 def test_a_task_may_wait_for_a_file_that_appears_after_the_launch(executor, tmp_path):
@@ -131,29 +104,8 @@ def test_a_task_may_wait_for_a_file_that_appears_after_the_launch(executor, tmp_
         return tile
 
     path.touch()
-    result = executor.run_task(wait_for_file, return_time=1.0)
+    result = executor.run_task(wait_for_file, has_returned=True)
     assert result.status == TaskStatus.SUCCESS and TaskProperties.READS_FILES in result.summary.properties
-
-
-def test_a_task_may_read_the_files_that_its_launch_writes(executor, tmp_path):
-    def write_and_read(tile):
-        os.makedirs(tmp_path / "output", exist_ok=True)
-        path = tmp_path / "output" / f"{len(os.listdir(tmp_path / 'output'))}.txt"
-        subprocess.run(["touch", path], check=True)
-        np.save(tmp_path / "tile.npy", tile)
-        return np.load(tmp_path / "tile.npy") + len(path.read_text())
-
-    assert executor.run_task(write_and_read, side_effects=True, return_time=1.0).status == TaskStatus.SUCCESS
-
-
-def test_compiled_code_may_write_into_a_named_directory(executor, tmp_path):
-    def write_netcdf(tile):
-        netCDF4.Dataset(f"{tmp_path}/{tile[0]}.nc", "w").close()
-        return tile
-
-    for start in (0, 4):
-        result = executor.run_task(write_netcdf, start=start, side_effects=True, return_time=1.0)
-        assert result.status == TaskStatus.SUCCESS
 
 
 @pytest.mark.parametrize(
@@ -163,15 +115,12 @@ def test_compiled_code_may_write_into_a_named_directory(executor, tmp_path):
         lambda path: ctypes.CDLL(None).access(path.encode(), os.W_OK),
     ],
 )
-def test_a_status_call_that_python_does_not_report_is_checked(executor, tmp_path, examine_file):
+def test_a_status_call_that_python_does_not_report_counts_as_a_read(executor, tmp_path, examine_file):
     path = tmp_path / "progress.log"
     path.write_text("first")
     function = partial(lambda tile, path: tile + examine_file(path), path=str(path))
-    wait_until_files_are_old(pack_object(function).get_manifest())
-    return_time = time.time()
-    assert executor.run_task(function, return_time=return_time).status == TaskStatus.SUCCESS
-    path.write_text("second")
-    assert executor.run_task(function, return_time=return_time).status == TaskStatus.EXCEPTION
+    assert TaskProperties.READS_FILES in executor.run_task(function).summary.properties
+    assert pack_object(function).get_manifest().can_read_files
 
 
 def test_a_forked_child_that_exits_through_python_sends_no_result(executor):
@@ -194,7 +143,7 @@ def test_the_cache_of_an_installed_library_does_not_outlive_a_change(executor, t
 
     for value in (1, 2):
         path.write_text(str(value))
-        wait_until_files_are_old(pack_object(add_table).get_manifest())
+        time.sleep(2 * TIMESTAMP_TOLERANCE)
         for _ in range(2):
             assert TaskProperties.READS_FILES in executor.run_task(add_table).summary.properties
             assert (executor.values == np.arange(4) + value).all()

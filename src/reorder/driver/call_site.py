@@ -201,14 +201,14 @@ class CallerState:
         """For a function that records its own warnings, and so depends on every action."""
         return pack_object(self._filters).data
 
-    def make_environment(self, stage: Stage, directory: bytes, is_deferred: bool = False) -> Environment:
+    def make_environment(self, stage: Stage, directory: bytes) -> Environment:
         """The warnings of a user's function have their own module and line."""
         filters = self._function_filters if stage.per_tile else self.environment.warning_filters
         if (manifest := get_user_manifest(stage)) is None:
             return Environment(self.environment.error_state, filters, directory, setups=self._setups)
         if ("warnings", "catch_warnings") in manifest.platform_globals:
             filters = self._all_function_filters
-        settings = capture_settings(manifest, is_deferred, self._setups)
+        settings = capture_settings(manifest, self._setups)
         packages = list_required_packages(manifest)
         return Environment(self.environment.error_state, filters, directory, settings, packages, self._setups)
 

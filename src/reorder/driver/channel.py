@@ -149,11 +149,6 @@ class Channel:
         return self._core.retired_load
 
     @property
-    def clock_lead(self) -> float:
-        """The most seconds by which a node has reported its wall clock to be behind, in this epoch."""
-        return self._core.window.dispatcher.tree.driver_clock_lead if self.is_attached else 0.0
-
-    @property
     def failure(self) -> Failure | None:
         return self._core.failure
 

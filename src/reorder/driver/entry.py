@@ -143,8 +143,8 @@ class Entry(Struct, eq=False):
     """The call has returned. Only a confirmed entry retires."""
     is_deferred: bool = False
     """A fallible launch whose exception is raised at a later sync point."""
-    return_time: float = 0.0
-    """The wall clock when the call of a fallible launch returned, or 0 while it blocks."""
+    has_returned: bool = False
+    """The call of a fallible launch has returned, so the program may have changed any file."""
     ordinal: int = 0
     """Position among the entries that have stages, by which a prediction is paired with its launch."""
     end_load: Load = Load()
@@ -186,6 +186,10 @@ class Entry(Struct, eq=False):
     """False once a kept result of its function has proved stale."""
     dispatch_time: float = 0.0
     complete_time: float = 0.0
+
+    @property
+    def return_time(self) -> bool:
+        return self.has_returned
 
     @property
     def runs_alone(self) -> bool:

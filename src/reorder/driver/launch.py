@@ -296,7 +296,7 @@ class Launch:
         Pass base and written_region if the one output equals base outside written_region.
         """
         manifest = kernel.get_manifest() if kernel and per_tile else None
-        if manifest and manifest.has_untracked_file_access:
+        if manifest and (manifest.can_read_files or manifest.has_untracked_file_access):
             self.properties = self.properties._replace(is_synchronous=True)
         if manifest and any(item.expression.dtype.hasobject for item in operands):
             operands = [replace(item, expression=repack_objects(item.expression)) for item in operands]

@@ -61,7 +61,7 @@ class TaskRequest(Struct, array_like=True, gc=False):
     is_predicted: bool
     payloads: dict[bytes, bytes | None]
     """The large payloads of the launch. None stands for one that came with the previous request."""
-    return_time: float = 0.0
+    has_returned: bool = False
     """As in protocol.messages.Dispatch."""
     is_probe: bool = False
     """Run nothing, and return only input_keys."""
@@ -72,8 +72,6 @@ class TaskRequest(Struct, array_like=True, gc=False):
     """The oldest launch that was squashed since this executor's previous request. The pool sets it."""
     is_splittable: bool = False
     """The task stops once its results exceed MAX_TASK_RESULT_BYTES. The other tiles run as subtasks."""
-    driver_clock_lead: float = 0.0
-    """As in node.context.EpochContext."""
     import_settings: bytes = b""
     """The encoded Environment of a function inside the task, with whose variables and setups it starts."""
 

@@ -39,7 +39,7 @@ def run_recorded_call(
         request = replace(
             request,
             environment=call.environment,
-            return_time=first_run.return_time if first_run else 0.0,
+            has_returned=bool(first_run and first_run.has_returned),
         )
         if monitor.is_executor_stale(request, call.stage, manifest):
             raise RestartRequired(call.environment)

@@ -205,10 +205,9 @@ class UserTaskMonitor:
         open_file_cache.close_file()
         with isolate_modules(manifest.sources):
             self._file_reads.start_watching(manifest.named_paths, manifest.sources, request.side_effects)
-            return_time = request.return_time
             try:
                 # NumPy's print options and the precision of decimal are context variables.
-                is_complete = copy_context().run(
+                return copy_context().run(
                     self._run_and_classify,
                     request.environment,
                     stage,
@@ -217,14 +216,9 @@ class UserTaskMonitor:
                     run,
                     on_failure,
                 )
-                if not is_complete and run.get_current_tile() == run.first_tile:
-                    return_time = 0.0  # No tile has run, so a file that the function names was not read.
-                return is_complete
             finally:
                 self._library_settings.restore_settings()
-                self._check_file_reads(
-                    self._file_reads.stop_watching(), manifest, return_time, request.driver_clock_lead
-                )
+                self._check_file_reads(self._file_reads.stop_watching(), manifest, request.has_returned)
 
     def _run_and_classify(
         self,
@@ -345,26 +339,19 @@ class UserTaskMonitor:
         if not check_rerun(get_function_record(stage.kernel.get_digest()), run, kernel, self._capture):
             raise make_refusal(stage, "is irreproducible: it gave two different results for one tile")
 
-    def _check_file_reads(
-        self, accesses: FileAccesses, manifest: CodeManifest, return_time: float, driver_clock_lead: float
-    ) -> None:
-        for path in self._cached_files.find_reachable_paths(manifest):
-            accesses.read_paths.setdefault(path, False)
+    def _check_file_reads(self, accesses: FileAccesses, manifest: CodeManifest, has_returned: bool) -> None:
+        accesses.read_paths |= self._cached_files.find_reachable_paths(manifest)
         if not (accesses.has_read or accesses.read_paths or self._cached_files.can_reach_cache(manifest)):
             return
         self.properties |= TaskProperties.READS_FILES
         self._cached_files.add_paths(
             accesses.library_paths - accesses.written_paths, manifest, accesses.start_time
         )
-        if return_time and (
-            changed_path := accesses.find_changed_path(
-                return_time, driver_clock_lead, self._settings.named_files
-            )
-        ):
+        if has_returned and accesses.observed_path:
             raise SourceChangedError(
-                f"the function read {changed_path}, which changed after the launching line had returned. "
-                "Call sync() before changing a file that a deferred launch reads, and after a launch that "
-                "writes it"
+                f"the function read {accesses.observed_path} after the launching line had returned, when the "
+                "file may have changed. Its code names no file operation, so the launch did not wait. Make "
+                "this launch outside deferred mode"
             ) from None
 
     def check_tiles_released(self, blocks: Sequence[ref[Any]]) -> None:

@@ -51,8 +51,6 @@ class EpochContext:
         """Like request_epoch, and name the address of a member that this node cannot reach."""
         self.is_current = True
         """False once the epoch has ended. An I/O completion then only releases what it holds."""
-        self.driver_clock_lead = 0.0
-        """A lower bound of the seconds by which the driver's wall clock is ahead of this node's."""
         self.tree = RetireTree(self.network, view.epoch, [member.address for member in view.members], index)
         self.held_shards = [number for number, shard in enumerate(view.shards) if index in shard.holders]
         self.primary_shards = [shard for shard in self.held_shards if view.get_primary_index(shard) == index]

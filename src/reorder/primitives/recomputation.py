@@ -66,7 +66,7 @@ class RestartRequired(BaseException):
 class FirstRun(NamedTuple):
     """Describes a launch whose function runs for the first time inside a consumer."""
 
-    return_time: float
+    has_returned: bool
     """As in a Dispatch."""
     is_predicted: bool = False
 

@@ -202,8 +202,8 @@ class Dispatch(Command):
     """The large payloads that the descriptor refers to."""
     side_effects: bool
     is_predicted: bool
-    return_time: float = 0.0
-    """The driver's wall clock when the launching call returned, or 0 while that call blocks."""
+    has_returned: bool = False
+    """The launching call has returned, so a user's function may no longer read a file."""
     runs_to_end: bool = False
     """An exception stops only its own tile, and is reported in Report.tile_faults instead of as a fault."""
     can_reuse: bool = True

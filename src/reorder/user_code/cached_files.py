@@ -4,11 +4,32 @@ import os
 from collections.abc import Iterable
 
 from reorder.user_code.classification import CodeManifest
-from reorder.user_code.file_times import find_change_time, read_file_signature
 
 MAX_CACHED_FILES = 4096
+MAX_LISTED_FILES = 1024
+TIMESTAMP_TOLERANCE = 0.02
+"""Seconds by which a timestamp may precede the change: two kernel ticks."""
+_stat = os.stat
+"""Executors replace the attribute of os with a version that records the path."""
 _READER_PACKAGES = frozenset(["h5netcdf", "h5py", "netCDF4", "pandas", "scipy", "xarray", "zarr"])
 """They return the contents of a file only to a caller that names it."""
+
+
+def _read_signature(path: str) -> tuple[int, int] | None:
+    """Return the inode and the change time, or None if there is no such file."""
+    try:
+        status = _stat(path)
+    except OSError:
+        return None
+    return status.st_ino, status.st_ctime_ns
+
+
+def can_have_changed(path: str, start_time: float) -> bool:
+    """Return whether the timestamp of path is too recent to rule out a change after start_time."""
+    if (signature := _read_signature(path)) is None:
+        return False
+    is_whole_second = signature[1] % 1_000_000_000 == 0
+    return signature[1] / 1e9 + is_whole_second + TIMESTAMP_TOLERANCE > start_time
 
 
 class CachedFiles:
@@ -24,15 +45,15 @@ class CachedFiles:
             self._paths_by_code.setdefault(manifest.code_digest, set()).add(path)
             self._has_implicit_cache |= not manifest.packages <= _READER_PACKAGES
             if path not in self._signatures:
-                self._signatures[path] = read_file_signature(path)
+                self._signatures[path] = _read_signature(path)
                 # A second change could get the same timestamp, or the first one followed the read.
-                self._is_unverifiable |= os.path.isfile(path) and find_change_time(path) > read_time
+                self._is_unverifiable |= os.path.isfile(path) and can_have_changed(path, read_time)
 
     def has_changed(self) -> bool:
         """Return whether a cache could differ from its file."""
         if self._is_unverifiable or len(self._signatures) > MAX_CACHED_FILES:
             return True
-        return any(read_file_signature(path) != known for path, known in self._signatures.items())
+        return any(_read_signature(path) != known for path, known in self._signatures.items())
 
     def can_reach_cache(self, manifest: CodeManifest) -> bool:
         """Return whether a function may get the contents of a file without naming or reading it."""

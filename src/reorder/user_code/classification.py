@@ -20,6 +20,7 @@ from msgspec.structs import astuple, replace
 from xxhash import xxh3_64
 
 from reorder.user_code.code_facts import CodeFacts, analyze_code
+from reorder.user_code.deferral import are_modules_deferred, is_file_operation, names_file_operation
 from reorder.user_code.package_scope import STATELESS_PACKAGES, is_inspected_module
 from reorder.user_code.purity import is_self_contained, is_stateless
 from reorder.user_code.random_streams import is_global_generator
@@ -101,6 +102,8 @@ class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
     """False if purity.is_self_contained proves that a task leaves nothing in its executor."""
     has_unstable_set: bool = False
     """It captures a set whose order can depend on addresses, and so differ between two runs of a task."""
+    can_read_files: bool = False
+    """Its launch waits also in deferred mode, as in deferral.py."""
 
     @property
     def packages(self) -> set[str]:
@@ -195,7 +198,7 @@ class Classifier:
         """Both are of the functions and classes that are pickled by name."""
         self._has_user_code = self._has_uninstalled_code = False
         self._has_attribute_store = self._is_irreproducible = self._can_cache_generator = False
-        self._has_unstable_set = False
+        self._has_unstable_set = self._names_file_operation = False
 
     def record_string(self, text: str) -> None:
         if "/" in text or "." in text:
@@ -257,6 +260,7 @@ class Classifier:
         if qualified_name:
             if get_package_name(str(module_name)) not in _RUNTIME_PACKAGES:
                 self._defined_names.add(qualified_name.partition(".")[0])
+                self._names_file_operation |= is_file_operation(qualified_name.rpartition(".")[2])
             self._hasher.update(f"{module_name}:{qualified_name}".encode())
 
     def record_declarations(self, function: FunctionType) -> None:
@@ -273,6 +277,7 @@ class Classifier:
         self._has_user_code = True
         self._has_uninstalled_code |= not is_installed_path(code.co_filename)
         self.names |= facts.names
+        self._names_file_operation |= names_file_operation(code)
         self._has_attribute_store |= facts.has_attribute_store
         for text in facts.strings:
             self.record_string(text)
@@ -281,6 +286,7 @@ class Classifier:
     def record_nested_function(self, manifest: CodeManifest) -> None:
         self._hasher.update(manifest.code_digest.to_bytes(8))
         self._has_user_code |= manifest.has_user_code
+        self._names_file_operation |= manifest.can_read_files
 
     def make_manifest(
         self, function: object, has_user_modules: bool, sources: dict[str, ModuleSource]
@@ -315,6 +321,11 @@ class Classifier:
             platform_globals,
             tuple(sorted(self.names | self._defined_names)) if has_third_party else (),
             not self.names.isdisjoint(ENVIRONMENT_NAMES),
+            can_read_files=bool(sources)
+            or self._names_file_operation
+            or not are_modules_deferred(
+                [*self._defining_module_names, *self._module_names, *library_modules]
+            ),
             has_unstable_set=self._has_unstable_set,
             has_indirect_values=self.has_indirect_values,
             can_change_process=bool(sources) or not is_self_contained(function),

@@ -17,7 +17,6 @@ from msgspec import Struct, msgpack
 from reorder.user_code.assigned_globals import pickle_assigned_globals
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.code_pickling import pickle_with_modules
-from reorder.user_code.file_times import NamedFiles, capture_named_files
 from reorder.user_code.library_settings import (
     LIBRARIES,
     Options,
@@ -56,7 +55,8 @@ class ClientSettings(Struct, frozen=True, array_like=True, gc=False):
     """The names of the other variables, if the function reads any. It may compute one of these names."""
     package_versions: PackageVersions = ()
     """Of the packages that the function names."""
-    named_files: NamedFiles = NamedFiles()
+    named_files: object = None
+    """Unused. It keeps the position that it has in the stored calls of release 0.4."""
 
 
 setup_unit_registries: dict[Setups, tuple[str, ...]] = {}
@@ -103,7 +103,7 @@ def select_variables(
     return {name: variables.get(name) for name in names if _is_sent(name, variables.get(name, b""))}
 
 
-def capture_settings(manifest: CodeManifest, is_deferred: bool = False, setups: Setups = ()) -> bytes:
+def capture_settings(manifest: CodeManifest, setups: Setups = ()) -> bytes:
     """Return the encoded ClientSettings for a function at this moment. Equal settings give equal bytes."""
     if manifest.is_stateless:  # It can still format an array.
         data = _pickle_changes("numpy", LIBRARIES["numpy"].read_options(sys.modules["numpy"]))
@@ -125,7 +125,7 @@ def capture_settings(manifest: CodeManifest, is_deferred: bool = False, setups: 
         if manifest.reads_variables
         else (),
         find_package_versions(frozenset(manifest.packages)),
-        capture_named_files(manifest) if is_deferred else NamedFiles(),
+        None,
     )
     return b"" if settings == _NO_SETTINGS else msgpack.encode(settings)
 

@@ -13,16 +13,16 @@ import signal
 import stat
 import sys
 import time
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import wraps
-from pathlib import Path
+from itertools import islice
 from traceback import walk_stack
 from types import FrameType
 from typing import Any, NamedTuple
 
-from reorder.user_code.file_times import NamedFiles, find_change_time, list_named_files
+from reorder.user_code.cached_files import MAX_LISTED_FILES
 from reorder.user_code.polling import is_polling_for_file
 from reorder.user_code.user_modules import (
     get_package_name,
@@ -94,10 +94,10 @@ class FileAccesses:
 
     named_paths: Collection[bytes]
     start_time: float
-    preexisting_paths: set[str]
-    """Those of named_paths that existed at start_time, and that compiled code has not possibly written."""
-    read_paths: dict[str, bool] = field(default_factory=dict)
-    """The value tells whether the path was listed."""
+    read_paths: set[str] = field(default_factory=set)
+    """With those of named_paths that compiled code may have read."""
+    observed_path: str | None = None
+    """The first file that it has certainly read or listed, or that the user's own code has examined."""
     library_paths: set[str] = field(default_factory=set)
     """Those of read_paths that were read through a library, which may have cached them."""
     written_paths: set[str] = field(default_factory=set)
@@ -106,32 +106,6 @@ class FileAccesses:
     has_opened: bool = False
     has_read: bool = False
     has_written: bool = False
-
-    def find_changed_path(
-        self, return_time: float, driver_clock_lead: float, named_files: NamedFiles
-    ) -> str | None:
-        """Return a file that was read, and that changed after return_time other than by the launch itself."""
-        # Either clock can be the wrong one, so the earlier time applies unless a signature decides.
-        earliest_time = return_time - driver_clock_lead
-        changed_paths = named_files.list_changed_paths(earliest_time)
-        unchanged_paths = named_files.list_unchanged_paths() if driver_clock_lead else ()
-        for path, is_listed in self.read_paths.items():
-            change_time = find_change_time(path, is_listed)
-            line_time = return_time if path in unchanged_paths else earliest_time
-            has_changed = change_time > line_time or path in changed_paths
-            if has_changed and not self._is_launch_output(path, change_time, path in changed_paths):
-                return path
-        return None
-
-    def _is_launch_output(self, path: str, change_time: float, has_existed: bool) -> bool:
-        """Another task of the launch may have written where this one has."""
-        if path in self.written_paths or not self.has_written:
-            return path in self.written_paths
-        if os.path.isfile(path):
-            return path not in self.preexisting_paths and change_time >= self.start_time
-        directory = next(filter(Path.is_dir, Path(path, "_").parents))
-        is_related = any(Path(item).is_relative_to(directory) for item in self.written_paths)
-        return not has_existed and (is_related or not self.written_paths)
 
 
 class FileReadDetector:
@@ -166,10 +140,9 @@ class FileReadDetector:
     def start_watching(
         self, named_paths: Collection[bytes], user_module_names: Collection[str], can_write: bool
     ) -> None:
-        preexisting_paths = set(list_named_files(named_paths, False) if can_write else ())
         self._user_module_names = user_module_names
         self._start_counters = self.counters.read_counters()
-        self._accesses = FileAccesses(named_paths, time.time(), preexisting_paths)
+        self._accesses = FileAccesses(named_paths, time.time())
         self._can_write = can_write
 
     def stop_watching(self) -> FileAccesses:
@@ -181,11 +154,10 @@ class FileReadDetector:
         accesses.has_written = self._can_write and has_written
         # Compiled code can examine or map a file without reading. A directory is often named for output.
         includes_entries = has_read and not (accesses.has_opened or accesses.has_written)
-        for path in list_named_files(accesses.named_paths, includes_entries):
+        for path in _list_named_files(accesses.named_paths, includes_entries):
             is_candidate = (includes_entries or os.path.isfile(path)) and path not in accesses.polled_paths
             if is_candidate and path not in accesses.read_paths and not _is_system_path(path):
-                accesses.read_paths[path] = False
-                accesses.preexisting_paths.discard(path)
+                accesses.read_paths.add(path)
                 if has_read and not accesses.has_written:
                     accesses.library_paths.add(path)
         accesses.has_read |= has_read or bool(accesses.read_paths or accesses.polled_paths)
@@ -210,7 +182,7 @@ class FileReadDetector:
                 if is_polling_for_file():
                     self._accesses.polled_paths.add(_make_absolute_path(path))
                 else:
-                    self._record_read(self._accesses, path, is_listed=False)
+                    self._record_read(self._accesses, path, is_status=True)
             return function(path, *arguments, **keywords)
 
         for module in (os, posix):
@@ -219,10 +191,10 @@ class FileReadDetector:
             if function in functions:
                 functions.add(record_and_call)
 
-    def _record_read(self, accesses: FileAccesses, argument: object, is_listed: bool) -> bool:
+    def _record_read(self, accesses: FileAccesses, argument: object, is_status: bool) -> bool:
         self.pause_depth += 1  # Classifying the caller's module examines files too.
         try:
-            return _record_read(accesses, argument, is_listed)
+            return _record_read(accesses, argument, is_status)
         finally:
             self.pause_depth -= 1
 
@@ -237,7 +209,7 @@ class FileReadDetector:
                 finally:
                     self._is_importing = False
             if self._accesses is not None and is_user_module(name):
-                self._accesses.read_paths[getattr(module, "__file__", None) or os.curdir] = False
+                self._accesses.read_paths.add(getattr(module, "__file__", None) or os.curdir)
             return module
 
         return import_unwatched
@@ -250,7 +222,7 @@ class FileReadDetector:
         if _is_system_path(path) or "/." in path or path.startswith(sys.prefix + os.sep):
             self._record_data_file(path)
         else:
-            accesses.read_paths.setdefault(path, False)
+            accesses.read_paths.add(path)
             accesses.library_paths.add(path)
 
     def _check_file_type(self, path: str) -> None:
@@ -277,31 +249,51 @@ class FileReadDetector:
             paths = arguments[: 1 if event == "open" else 2]
             accesses.written_paths.update(filter(None, map(_make_absolute_path, paths)))
         elif event in _LISTING_EVENTS:
-            directory = os.curdir if arguments[0] is None else arguments[0]
-            # DirEntry.stat cannot be wrapped.
-            may_stat_entries = event == "os.scandir" and "stat" in sys._getframe(1).f_code.co_names
-            if self._record_read(accesses, directory, is_listed=True) and may_stat_entries:
-                with self.pause_watching():
-                    for path in list_named_files([directory], includes_entries=True):
-                        accesses.read_paths.setdefault(path, False)
+            self._record_read(accesses, os.curdir if arguments[0] is None else arguments[0], is_status=False)
         elif (event, arguments[0]) != ("sqlite3.connect", ":memory:"):
-            accesses.has_opened |= self._record_read(accesses, arguments[0], is_listed=False)
+            accesses.has_opened |= self._record_read(accesses, arguments[0], is_status=False)
 
 
-def _record_read(accesses: FileAccesses, argument: object, is_listed: bool) -> bool:
+def _record_read(accesses: FileAccesses, argument: object, is_status: bool) -> bool:
     """Return whether argument is the path of a file of the user."""
     path = _make_absolute_path(argument)
     if path is None or _is_system_path(path) or _is_classifying_module():
         return False
-    if path not in accesses.read_paths and (libraries := _list_calling_libraries()):
+    if path in accesses.read_paths and accesses.observed_path:
+        return True
+    if libraries := _list_calling_libraries():
         # Libraries look for configuration files, such as .numba_config.yaml, that rarely exist.
         if os.path.basename(path).startswith(".") and not _access(path, os.F_OK):
             return False
         if path.endswith(".py") and not libraries.isdisjoint(_SOURCE_READERS):
             return False
-        accesses.library_paths.add(path)
-    accesses.read_paths[path] = is_listed or accesses.read_paths.get(path, False)
+        if path not in accesses.read_paths:
+            accesses.library_paths.add(path)
+    accesses.read_paths.add(path)
+    if libraries.isdisjoint(_SOURCE_READERS) and not (is_status and libraries):
+        accesses.observed_path = accesses.observed_path or path
     return True
+
+
+def _list_named_files(named_paths: Iterable[bytes], includes_entries: bool) -> list[str]:
+    """Return the absolute paths that exist, and with includes_entries the entries below directories."""
+    paths = []
+    for path in map(os.fsdecode, named_paths):
+        with suppress(OSError):
+            is_directory = stat.S_ISDIR(_stat(path).st_mode)
+            paths.append(os.path.abspath(path))
+            if is_directory and includes_entries:
+                paths += islice(_iterate_entries(paths[-1]), MAX_LISTED_FILES)
+    return paths
+
+
+def _iterate_entries(directory: str) -> Iterator[str]:
+    """Unlike os.walk, this lists no more of a huge directory than the caller takes."""
+    with suppress(OSError), os.scandir(directory) as entries:
+        for entry in entries:
+            yield entry.path
+            if entry.is_dir(follow_symlinks=False):
+                yield from _iterate_entries(entry.path)
 
 
 def _check_truncation(argument: object) -> None:

@@ -17,9 +17,9 @@ from types import ModuleType
 
 from xxhash import xxh3_128
 
+from reorder.user_code.cached_files import MAX_LISTED_FILES, can_have_changed
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.client_settings import ClientSettings
-from reorder.user_code.file_times import MAX_LISTED_FILES, find_change_time
 from reorder.user_code.package_scope import (
     STATELESS_PACKAGES,
     find_dependencies,
@@ -204,7 +204,7 @@ def compute_existence_digest(
     """
     states: list[tuple[bytes, list[bytes]]] = []
     for path in sorted(set(filter(None, (find_search_path(item, directory) for item in named_paths)))):
-        if find_change_time(os.fsdecode(path), is_listed=True) > start_time:
+        if can_have_changed(os.fsdecode(path), start_time):
             return None
         states.append((path, []))
         with suppress(OSError), os.scandir(path) as entries:

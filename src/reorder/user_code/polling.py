@@ -7,7 +7,7 @@ from types import CodeType, FrameType
 
 from reorder.user_code.user_modules import is_installed_path
 
-_EXISTENCE_TESTS = frozenset(["exists", "isfile", "is_file"])
+EXISTENCE_TESTS = frozenset(["exists", "isfile", "is_file"])
 
 
 def is_polling_for_file() -> bool:
@@ -16,9 +16,9 @@ def is_polling_for_file() -> bool:
     callee_name = ""
     while frame is not None and _is_library_code(frame.f_code):
         callee_name, frame = frame.f_code.co_name, frame.f_back
-    if frame is None or callee_name not in _EXISTENCE_TESTS:
+    if frame is None or callee_name not in EXISTENCE_TESTS:
         return False
-    return frame.f_lineno in _find_polling_lines(frame.f_code)
+    return frame.f_lineno in find_polling_lines(frame.f_code)
 
 
 def _is_library_code(code: CodeType) -> bool:
@@ -26,7 +26,7 @@ def _is_library_code(code: CodeType) -> bool:
 
 
 @lru_cache(maxsize=256)
-def _find_polling_lines(code: CodeType) -> set[int | None]:
+def find_polling_lines(code: CodeType) -> set[int | None]:
     instructions = list(dis.get_instructions(code))
     lines: set[int | None] = set()
     for jump in instructions:

@@ -65,9 +65,7 @@ class FileStatements(ArrayStatements):
         )
         self.add_statement("file_write", f"write_parameter({directory!r}, {value})", "pass")
         source = f"ro.map_blocks(add_parameter, {x}, {directory!r}, {route!r}, 0.005, dtype='int64')"
-        self.add_binding(
-            "user_file_read", source, f"{x} + {value}", is_irreproducible=True, reads_changing_file=is_changed
-        )
+        self.add_binding("user_file_read", source, f"{x} + {value}", is_irreproducible=True)
         target = self.statements[-1].target
         if is_changed:
             self.add_statement("file_write", f"write_parameter({directory!r}, {value + 1})", "pass")

@@ -214,7 +214,7 @@ def get_digests(entry: Entry, stage_index: int, blocks: list[int]) -> dict[int, 
 
 
 def _make_step_entry(entry: Entry, plan: list[_PlannedStage], replacements: dict[Version, Version]) -> Entry:
-    step = Entry([], {}, entry.load, entry.origin, return_time=entry.return_time, is_replay=True)
+    step = Entry([], {}, entry.load, entry.origin, has_returned=entry.has_returned, is_replay=True)
     for stage_index, (record, stage, digests) in enumerate(plan):
         derived = partial_stages.substitute_versions(stage, replacements)
         inputs = [version for operand in derived.operands for version in get_versions(operand.expression)]

@@ -92,9 +92,7 @@ def make_log_record(launch: Launch, caller: CallerState | None) -> LogRecord:
         if properties.is_fallible:
             directory = get_working_directory()
             for record in records:
-                record.environment = caller.make_environment(
-                    record.stage, directory, launch.session.mode == "deferred"
-                )
+                record.environment = caller.make_environment(record.stage, directory)
     record_load, uploads = compute_load(1, task_count, launch.stages, launch.uploads), launch.uploads or None
     log_record = LogRecord(origin, tuple(records), tuple(writes), uploads, record_load, properties)
     if payloads and max(map(len, payloads)) > MAX_INLINE_BYTES:

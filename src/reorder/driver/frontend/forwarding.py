@@ -127,9 +127,7 @@ class Forwarder:
         )
         plan = None
         if nbytes <= MAX_PAYLOAD_BYTES and not (
-            record.properties.has_side_effects
-            or caller.has_error_handler
-            or (is_deferred and queue.compute_skew_delay(launch))
+            record.properties.has_side_effects or caller.has_error_handler
         ):
             plan = make_launch_plan(launch, [item.environment for item in record.stages])
         if self._lookahead_count:
@@ -172,7 +170,7 @@ class Forwarder:
         queue, held = self._session.queue, self._held
         records = [item.record for item in held]
         plans = [*[item.plan for item in held], *([consumer] if consumer else [])]
-        first_runs = [FirstRun(record.entry.return_time if record.entry else 0.0) for record in records]
+        first_runs = [FirstRun(has_returned=record.entry is not None) for record in records]
         results = self._run_pass(
             records[0].stages[0].origin, plans, first_runs, properties.stages_files, caller
         )
@@ -210,7 +208,7 @@ class Forwarder:
             self._continue_lookahead(launch, plan)
             return True
         plans = [plan, *map(_decode_plan, messages[1:])]
-        first_runs = [FirstRun(0.0, index > 0) for index, item in enumerate(plans) if item.digest_stage]
+        first_runs = [FirstRun(False, index > 0) for index, item in enumerate(plans) if item.digest_stage]
         keys = [item.compute_key() for item in plans]
         results = self._run_pass(launch.origin, plans, first_runs, False, caller)
         self._predicted = deque(zip(keys, results, strict=True) if any(results) else ())

@@ -2,7 +2,6 @@
 
 import os
 import secrets
-import time
 from _thread import RLock
 from abc import abstractmethod
 from collections.abc import Callable, Hashable, Sequence
@@ -335,9 +334,6 @@ class FrontEnd:
         queue.yield_to_backend()
         queue.flush_batch(wakes=False)
         entry = self.create_entry(launch, record)
-        if entry.is_deferred and (delay := queue.compute_skew_delay(launch)):
-            queue.submit_delayed_launch(launch, entry, delay)
-            return
         if entry.is_deferred or queue.is_predicting:
             queue.submit_returned_launch(launch, entry)
             return
@@ -369,7 +365,7 @@ class FrontEnd:
             elif may_have_outputs:
                 self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
         finally:
-            entry.return_time = time.time()
+            entry.has_returned = True
 
 
 def _get_client_id(register_key: str) -> int | None:

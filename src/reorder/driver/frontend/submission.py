@@ -4,7 +4,6 @@ The caller holds the session's lock, except in the timers, which take it. Each c
 apply_steps. The only state that spans calls is an unconfirmed entry, which any later caller may withdraw.
 """
 
-import time
 from _thread import RLock
 from collections.abc import Callable, Container, Iterable, Sequence
 from operator import setitem
@@ -21,8 +20,6 @@ from reorder.driver.frontend.registers import RegisterFile
 from reorder.driver.frontend.thread_rollbacks import ThreadRollbacks, get_thread_id
 from reorder.driver.frontend.views import ViewTracker
 from reorder.driver.launch import Launch, Origin, Register, Value
-from reorder.primitives.execution import get_user_manifest
-from reorder.user_code.file_times import wait_until_files_are_old
 
 MAX_BATCH_STAGES = 128
 BATCH_IDLE_SECONDS = 0.001
@@ -196,16 +193,10 @@ class LaunchQueue:
                 self._submit_entry(build_entry(self.batch[:count]), [], wakes, self.batch[count:])
         self._hold_deadline = 0.0
 
-    def _record_return(self, launch: Launch, entry: Entry) -> None:
-        for stage in () if self.is_predicting else launch.stages:
-            if stage.kernel is not None:
-                wait_until_files_are_old(stage.kernel.get_manifest())
-        entry.return_time = time.time()
-
     def hold_launch(self, launch: Launch, record: LogRecord) -> None:
         """Add a deferred fallible launch to the batch. Its tasks count only from the flush on."""
         assert record.entry is not None
-        self._record_return(launch, record.entry)
+        record.entry.has_returned = True
         steps = self._plan_writes(launch.origin, launch.writes)
         steps += plan_assignments(
             self, load=self.load.add(Load(1)), _hold_deadline=self.backend.get_time() + MAX_HOLD_SECONDS
@@ -214,29 +205,8 @@ class LaunchQueue:
 
     def submit_returned_launch(self, launch: Launch, entry: Entry) -> None:
         """Submit a fallible launch whose call does not wait. The batch must be empty."""
-        self._record_return(launch, entry)
+        entry.has_returned = True
         self._submit_entry(entry, self._plan_writes(launch.origin, launch.writes))
-
-    def compute_skew_delay(self, launch: Launch) -> float:
-        """Return the seconds after which a node's late clock has certainly passed the present time."""
-        if not (clock_lead := self.channel.clock_lead) or self.is_predicting:
-            return 0.0
-        manifests = filter(None, map(get_user_manifest, launch.stages))
-        # clock_lead omits the latency of a message, and the node may measure a higher value later.
-        return 0.0 if all(manifest.is_stateless for manifest in manifests) else 2 * clock_lead
-
-    def submit_delayed_launch(self, launch: Launch, entry: Entry, delay: float) -> None:
-        """Like submit_returned_launch, but return only after delay seconds or at the end of the launch.
-
-        A node then cannot mistake a change of a file before the call for one after it.
-        """
-        self._record_return(launch, entry)
-        entry.return_time += delay
-        try:
-            self._submit_entry(entry, self._plan_writes(launch.origin, launch.writes))
-            self.channel.wait_for_entry(entry, delay)
-        finally:
-            entry.return_time = time.time()
 
     def submit_fused_launch(self, launch: Launch, entry: Entry) -> bool:
         """Submit a fallible launch without a wait if it has already succeeded. Return whether it has."""

@@ -1,6 +1,5 @@
 """A node's record of one launch."""
 
-import time
 from typing import NamedTuple
 
 from reorder.node.context import EpochContext
@@ -40,8 +39,6 @@ class NodeLaunch:
     def __init__(
         self, command: Dispatch, payloads: dict[bytes, bytes], context: EpochContext, resolver: BlockResolver
     ) -> None:
-        context.driver_clock_lead = max(context.driver_clock_lead, command.send_time - time.time())
-        context.tree.record_clock_lead(context.driver_clock_lead)
         self.command = command
         self.sequence = command.sequence
         self.descriptor: Descriptor = _decode_descriptor(command.descriptor)
