@@ -1,4 +1,4 @@
-# A Zarr codec of the user decoded with other globals (partly open)
+# A Zarr codec of the user decoded with other globals
 
 - **Found by:** the test of the function fixes (`codec_ignores_assigned_module_global`), and its fix.
 - **Symptom:** After an assignment to a global of the codec's module, tasks silently decoded with the old value. Arrays with a codec of the
@@ -10,3 +10,5 @@
 - **Failed attempts:** Using the client's globals: see [the state of engines](state-of-user-engines.md).
 - **Cost:** Two decodings per chunk while a constant differs. The threads of a process decode such chunks one at a time.
 - **Test:** The tests of codecs in `tests/integration/test_user_engines.py`. The case with an array is an expected failure.
+
+Superseded by [sending readers like functions](../decisions/user-readers.md).

@@ -1,4 +1,4 @@
-# The reader of a program's own engine had other globals in tasks (open for modules)
+# The reader of a program's own engine had other globals in tasks
 
 - **Found by:** the loop test (`engine_ignores_assigned_module_global`, `engine_readers_share_script_class`), and the test of the function fixes (`codec_ignores_assigned_module_global`).
 - **Symptom:** Readers of an engine in the script all had the globals of the one that was unpickled last. Tasks ignore a reload of the module of an engine, a store or a codec, and an assignment to its globals.
@@ -10,3 +10,5 @@
   the regressions, but would still send a flag that one module sets in another. All were undone. A `ctypes.CDLL` still counts as unpicklable before its first call.
 - **Cost:** None.
 - **Test:** `tests/integration/test_user_engines.py`. The cases with an assignment to a module are expected failures.
+
+Superseded by [sending readers like functions](../decisions/user-readers.md).

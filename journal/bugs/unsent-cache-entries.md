@@ -1,4 +1,4 @@
-# Tasks compute some cached results again (open)
+# Tasks compute some cached results again
 
 **Found by.** client test; earlier records.
 
@@ -24,3 +24,5 @@ Two narrower changes each made their test pass, and were undone:
 
 **Test.** `test_a_large_cache_of_the_user_reaches_tasks`, `test_each_entry_of_a_cache_of_the_user_reaches_tasks` and
 `test_a_changed_cached_object_of_a_package_reaches_tasks`, as expected failures.
+
+Superseded by [the rules for cache entries](../decisions/caches-and-handles.md).

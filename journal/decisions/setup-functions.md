@@ -1,0 +1,29 @@
+# Setup functions
+
+**Problem.** Some state of the client cannot be found by any comparison: a registry of a platform package, state in compiled code, the
+inside of a handle. Five expected failures showed it. Each added detector had covered one more case and left a silent default for the rest.
+That state is now outside the contract, and `Client.register_setup` creates it in every process.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Where are setups kept? | In the `Environment` of each launch that can fail, at most 1 MiB each. Reuse keys, predictions and recorded calls already cover it, and a late node needs no protocol | A table on the nodes or coordinators: it needs versions for program order, and may hold credentials |
+| How do earlier launches avoid them? | The call syncs. An executor with other setups is replaced. A task that recomputes an earlier result starts with that result's setups, and adds the later ones after its operands | Undoing a setup, which needs the detection that is missing |
+| Confinement | A new executor runs its setups, and then loads the filter | Running them confined: one `mkdir` would kill the executor, and make every launch one with effects |
+| A writable descriptor that a setup leaves | A function that is not stateless stops as at any effect, because the filter allows writes to open descriptors | Ignoring it: a discarded task would write to the log |
+| The package comparison | Its new interpreter runs the setups too | A plain import: a handle that the setup made would raise, and a value that the program resets to its default would not be sent |
+| What does a setup see? | Its own globals, the environment variables and the directory | The program's changes to packages too: the usual reason for a setup is a change that cannot be sent, which would then refuse the setup |
+| Library options that it sets | They are undone in the executor, since each launch sends its differences from the defaults | Keeping them: a later reset in the client would be lost |
+| The user's globals that it assigns | Picklable ones travel as usual. Others pickle as a reference to the executor's own | |
+
+A launch that cannot fail carries no setups and runs in any executor of its epoch, so arithmetic pays nothing and never raises a setup's error.
+
+**Wrong guess.** Clearing the caches that tasks have filled also removed the entry that a setup had configured. The entries that exist after a
+setup are now written back. That is not possible for a cached function with closure variables.
+
+**Costs.** A setup runs again in each replacement executor and each comparison's interpreter. A consumer of a result that is computed again
+with other setups needs up to two new executors per task. If a task needs the later setups first, it raises `UnrepeatableResultError`.
+
+**Tests that now state the contract,** each with the default in tasks and then the remedy: `test_unnamed_state_of_a_platform_package_reaches_tasks`,
+`test_a_changed_cached_object_of_a_package_reaches_tasks`, `test_a_change_of_an_unpicklable_object_of_a_package_reaches_tasks` and
+`test_a_successful_launch_leaves_no_change_in_numpy`. `test_a_function_with_effects_keeps_its_cache_between_tiles` keeps its bound, and fills the
+cache in a setup. Without one, each subtask still starts with the client's entries.
