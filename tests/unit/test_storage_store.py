@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from reorder.storage import segment_writer
-from reorder.storage.interface import SegmentFormatError, StorageFullError
+from reorder.storage.interface import StorageFullError
 from reorder.storage.segment import compute_checksum
 from tests.unit.storage_harness import KIB, MIB, StoreHarness, corrupt_file, make_bytes
 
@@ -369,14 +369,17 @@ def test_restart_removes_torn_and_temporary_files_only(node):
     assert node.list_files() == [paths[3], unrelated_path]
 
 
-def test_unknown_format_version_is_an_error_and_is_kept(node):
-    node.put((1, 0), 1000)
-    assert node.persist([(1, 0)]) is None
+def test_segment_of_an_unknown_format_version_is_ignored_and_kept(node, caplog):
+    for index in range(2):
+        node.put((1, index), 1000)
+    assert node.persist(node.store.get_keys()) is None
     paths = node.list_files()
     corrupt_file(paths[0], 8)
-    with pytest.raises(SegmentFormatError, match="format version 254"):
-        node.restart()
-    assert node.list_files() == paths
+    content = paths[0].read_bytes()
+    node.restart()
+    assert node.store.get_keys() == [(1, 1)]
+    assert "format version 254" in caplog.text
+    assert (node.list_files(), paths[0].read_bytes()) == (paths, content)
 
 
 def test_idle_pages_return_to_the_system_and_live_blocks_stay(tmp_path):

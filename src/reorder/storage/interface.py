@@ -17,10 +17,6 @@ class StorageFullError(Exception):
     """Neither the memory nor the disk of the node has space for an allocation."""
 
 
-class SegmentFormatError(Exception):
-    """A segment file has a format version that this release cannot read."""
-
-
 class CorruptSegmentError(Exception):
     """A segment file is missing, truncated or fails its checksum."""
 

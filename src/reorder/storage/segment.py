@@ -1,6 +1,7 @@
 """The segment file format. docs/operations/storage.md specifies it."""
 
 import errno
+import logging
 import os
 import re
 import secrets
@@ -16,8 +17,10 @@ import xxhash
 from reorder.protocol.identifiers import VersionId
 from reorder.protocol.messages import Location
 from reorder.protocol.version import BlockKey
-from reorder.storage.interface import CorruptSegmentError, SegmentFormatError
+from reorder.storage.interface import CorruptSegmentError
 from reorder.storage.mapping import PAGE_BYTES, Mapping, round_up
+
+logger = logging.getLogger(__name__)
 
 MAGIC = b"RORSEGMT"
 FORMAT_VERSION = 1
@@ -123,13 +126,16 @@ def find_conflicting_segments(paths: Iterable[Path]) -> list[Path]:
         paths_by_key[path.name.rpartition("_")[0]].append(path)
     for group in paths_by_key.values():
         locations = map(_read_location, map(str, group))
-        if len(group) > 1 and len({location.token for location in locations if location is not None}) > 1:
+        if len(group) > 1 and len({item.token for item in locations if isinstance(item, Location)}) > 1:
             return sorted(group)
     return []
 
 
 def scan_segments(directory: Path) -> list[SegmentFile]:
-    """List the segments of directory, newest first, and delete the torn and the temporary ones."""
+    """List the segments of directory, newest first, and delete the torn and the temporary ones.
+
+    A file of an unknown format version is corrupt or from a later release, so it is neither used nor deleted.
+    """
     segments = []
     invalid_paths = []
     for path in directory.iterdir():
@@ -139,6 +145,10 @@ def scan_segments(directory: Path) -> list[SegmentFile]:
         location = None if match[3] else _read_location(str(path))
         if location is None:
             invalid_paths.append(path)
+        elif isinstance(location, int):
+            logger.warning(
+                "Ignoring %s: it has format version %d, expected %d", path, location, FORMAT_VERSION
+            )
         else:
             status = path.stat()
             key = (VersionId(int(match[1])), int(match[2]))
@@ -149,7 +159,8 @@ def scan_segments(directory: Path) -> list[SegmentFile]:
     return [segment for _, segment in sorted(segments, key=lambda item: -item[0])]
 
 
-def _read_location(path: str) -> Location | None:
+def _read_location(path: str) -> Location | int | None:
+    """Return None for a torn file, and the format version if that is unknown."""
     try:
         with detect_data_loss(path), open(path, "rb", buffering=0) as file:
             header = file.read(HEADER_BYTES).ljust(HEADER_BYTES, b"\0")
@@ -160,10 +171,7 @@ def _read_location(path: str) -> Location | None:
     if magic != MAGIC or version == 0:
         return None
     if version != FORMAT_VERSION:
-        raise SegmentFormatError(
-            f"segment {path} has format version {version}, and this release reads only version "
-            f"{FORMAT_VERSION}; use the release that wrote it, or another directory"
-        )
+        return int(version)
     return (
         Location(path, HEADER_BYTES, nbytes, checksum, True) if file_bytes == HEADER_BYTES + nbytes else None
     )
