@@ -7,6 +7,8 @@ from functools import wraps
 
 import pytest
 
+from reorder.cli.restore import restore_backup
+from reorder.consensus.encrypted_disk import decrypt_log
 from reorder.consensus.log import MIN_COMPACTION_BYTES
 from reorder.coordinator import admin
 from reorder.errors import ClusterError
@@ -163,11 +165,32 @@ async def test_trust_disk_accepts_a_torn_last_write(cluster):
     assert await cluster.read_value() == b"kept"
 
 
+async def check_refusal(cluster, address, history_value):
+    """The replica exits, keeps its log, and joins the others once its directory has been moved away."""
+    await asyncio.to_thread(cluster.processes[address].join, 60)
+    assert cluster.processes[address].exitcode == 1
+    directory = cluster.get_directory(address)
+    assert history_value in decrypt_log(
+        (directory / "record.log").read_bytes(), cluster.connection.credentials.secret
+    )
+    directory.rename(directory.with_suffix(".moved"))
+    cluster.start_replica(address)
+    await cluster.wait_for_voters()
+
+
+def copy_backup(source, target, is_manual):
+    if is_manual:
+        shutil.copytree(source, target)
+    else:
+        restore_backup(source, target, "restored")
+
+
 @pytest.mark.long
+@pytest.mark.parametrize("is_manual", [False, True])
 @pytest.mark.parametrize(("is_compacted", "is_restarted"), [(False, False), (True, False), (False, True)])
 @run_with_clients
-async def test_replica_that_missed_a_restore_adopts_the_restored_history(
-    cluster, is_compacted, is_restarted, tmp_path
+async def test_replica_that_missed_a_restore_is_refused(
+    cluster, is_compacted, is_restarted, is_manual, tmp_path
 ):
     addresses = first, second, absent = cluster.connection.coordinators
 
@@ -177,18 +200,12 @@ async def test_replica_that_missed_a_restore_adopts_the_restored_history(
         for address in addresses:
             cluster.kill_replica(address)
 
-    async def start_cluster(addresses, **options):
-        for address in addresses:
-            cluster.start_replica(address, **options)
-        cluster.nodes = [await cluster.start_node(f"node-{index}") for index in range(2)]
-        cluster.driver = await cluster.attach_driver()
-
     await cluster.wait_for_voters()
     stop_cluster()
     for address in (first, second):
         shutil.copytree(cluster.get_directory(address), tmp_path / "backup" / address)
     for _ in range(3):
-        await start_cluster(addresses)
+        await resume_cluster(cluster, addresses)
         for _ in range(20):
             await cluster.driver.commit_value(b"abandoned")
         await cluster.driver.commit_value(bytes(4 * MIN_COMPACTION_BYTES if is_compacted else 1))
@@ -196,33 +213,34 @@ async def test_replica_that_missed_a_restore_adopts_the_restored_history(
         await cluster.wait_for_voters()
         stop_cluster()
     for address in (first, second):
-        shutil.copytree(tmp_path / "backup" / address, cluster.get_directory(address), dirs_exist_ok=True)
+        shutil.rmtree(cluster.get_directory(address))
+        copy_backup(tmp_path / "backup" / address, cluster.get_directory(address), is_manual)
         if is_restarted:  # The start with trust_disk ends before an election.
             cluster.start_replica(address, trust_disk=True)
             await asyncio.to_thread(admin.request_shutdown, cluster.connection, 60)
             await asyncio.to_thread(cluster.processes[address].join, 60)
-    await start_cluster((first, second), trust_disk=not is_restarted)
+    await resume_cluster(cluster, (first, second), trust_disk=not is_restarted)
     await cluster.driver.commit_value(b"restored")
     stop_cluster()
 
-    # Without stamps, the election needs the vote of the absent replica.
+    # Without stamps, the election needs an answer from the absent replica.
     for address in addresses:
         (cluster.get_directory(address) / "record.stamp").unlink()
-    await start_cluster(addresses)
+    await resume_cluster(cluster, addresses)
     assert await cluster.read_value() == b"restored"
-    await cluster.wait_for_voters()
+    await check_refusal(cluster, absent, b"abandoned")
     stop_cluster()
 
     # Any leader then serves the log of the absent replica.
     for address in (first, second):
         shutil.copytree(cluster.get_directory(absent), cluster.get_directory(address), dirs_exist_ok=True)
-    await start_cluster(addresses)
+    await resume_cluster(cluster, addresses)
     assert await cluster.read_value() == b"restored"
 
 
-async def resume_cluster(cluster, addresses):
+async def resume_cluster(cluster, addresses, **options):
     for address in addresses:
-        cluster.start_replica(address)
+        cluster.start_replica(address, **options)
     cluster.nodes = [await cluster.start_node(f"node-{index}") for index in range(2)]
     cluster.driver = await cluster.attach_driver()
 
@@ -235,12 +253,12 @@ async def stop_replicated_cluster(cluster):
         cluster.kill_replica(address)
 
 
-async def run_and_undo_restore(cluster, directory, is_compacted=False):
+async def run_and_undo_restore(cluster, directory, is_compacted=False, is_manual=True):
     """Leave the cluster stopped, with two original directories and the last replica's restored one."""
     addresses = cluster.connection.coordinators
     await stop_replicated_cluster(cluster)
     for address in addresses:
-        shutil.copytree(cluster.get_directory(address), directory / f"backup-{address}")
+        copy_backup(cluster.get_directory(address), directory / f"backup-{address}", is_manual)
     await resume_cluster(cluster, addresses)
     await cluster.driver.commit_value(b"original")
     await cluster.wait_for_voters()
@@ -265,15 +283,14 @@ async def run_and_undo_restore(cluster, directory, is_compacted=False):
 
 @pytest.mark.long
 @pytest.mark.parametrize("is_compacted", [False, True])
+@pytest.mark.parametrize("is_manual", [False, True])
 @run_with_clients
-async def test_replica_that_missed_an_undone_restore_adopts_the_original_history(
-    cluster, is_compacted, tmp_path
-):
+async def test_replica_that_missed_an_undone_restore_is_refused(cluster, is_compacted, is_manual, tmp_path):
     addresses = first, second, absent = cluster.connection.coordinators
-    await run_and_undo_restore(cluster, tmp_path, is_compacted)
+    await run_and_undo_restore(cluster, tmp_path, is_compacted, is_manual)
     await resume_cluster(cluster, (first, second))
     cluster.start_replica(absent)
-    await cluster.wait_for_voters()
+    await check_refusal(cluster, absent, b"abandoned")
     assert await cluster.read_value() == b"original"
     await stop_replicated_cluster(cluster)
 

@@ -74,6 +74,57 @@ def test_down_and_close_report_a_failed_save(tmp_path):
             cluster.close()
 
 
+@pytest.mark.parametrize("is_failing", [False, True])
+def test_down_on_another_host_waits_for_the_confirmation_of_each_node(tmp_path, is_failing):
+    with start_cluster(tmp_path / "data") as cluster:
+        connection_file = shutil.copy(cluster.address, tmp_path)
+        if is_failing:
+            (cluster.node_directories[1] / "blocks").rename(tmp_path / "unavailable")
+        publish_range(cluster, 0, 1 << 22)
+        result = CliRunner().invoke(main, ["down", "-c", connection_file])
+        saved_names = sorted(path.parent.name for path in tmp_path.glob("data/*/blocks-saved"))
+        with suppress(ro.ClusterError):
+            cluster.close()
+    assert saved_names == (["node-0"] if is_failing else ["node-0", "node-1"])
+    assert (result.exit_code, "['node-1'] did not save" in result.output) == (is_failing, is_failing)
+
+
+def test_down_fails_if_a_node_is_killed_before_its_confirmation(tmp_path, monkeypatch):
+    monkeypatch.setenv("KILL_POINT", "node-0:write_segment:1")
+    with start_cluster(tmp_path, preload=["tests.integration.kill_points"]) as cluster:
+        with ro.connect(cluster) as client:
+            client.publish("result", ro.arange(1000, chunks=1000).persist())
+        result = CliRunner().invoke(main, ["down", "-c", cluster.address])
+        with suppress(ro.ClusterError):
+            cluster.close()
+    assert (result.exit_code, "['node-0'] did not save" in result.output) == (1, True)
+
+
+def test_down_without_a_leader_stops_the_nodes_and_fails(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        publish_range(cluster, 0)
+        leader_index = cluster.get_leader_index()
+        for index in (leader_index, leader_index - 1):
+            cluster.kill_coordinator(index)
+        result = CliRunner().invoke(main, ["down", "-c", cluster.address, "--timeout", "4"])
+        assert (result.exit_code, "none has confirmed" in result.output) == (1, True)
+        wait_until(lambda: len(cluster.launcher.get_exit_codes()) == 5)
+    with start_cluster(tmp_path) as cluster:
+        check_range(cluster, 0)
+
+
+def test_node_starts_with_a_segment_whose_format_version_is_corrupt(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        publish_range(cluster, 0)
+    path = min(tmp_path.glob("node-0/blocks/*.segment"))
+    corrupt_file(path, 8)
+    with start_cluster(tmp_path) as cluster:
+        wait_until(lambda: not cluster.get_status().repairing_shard_count)
+        cluster.kill_node(1)
+        check_range(cluster, 0)
+    assert path.exists()
+
+
 def test_renamed_node_directories_are_refused(tmp_path):
     def rotate_names(step):
         for index in range(4):
@@ -206,20 +257,6 @@ def test_node_whose_files_were_deleted_starts_after_an_orderly_stop(tmp_path):
         check_range(cluster, 0)
 
 
-def test_newer_backup_is_restored_over_the_continuation_of_an_older_one(tmp_path):
-    def copy_directory(source, target):
-        shutil.copytree(tmp_path / source, tmp_path / target, dirs_exist_ok=True)
-
-    for start in (0, 10, 20):
-        with start_cluster(tmp_path / "data") as cluster:
-            publish_range(cluster, start)
-        copy_directory("data", f"backup-{start}")
-        if start:
-            copy_directory(f"backup-{start - 10}", "data")
-    with start_cluster(tmp_path / "data") as cluster:
-        check_range(cluster, 10)
-
-
 def test_old_coordinator_directories_find_blocks_on_nodes_without_a_role(tmp_path):
     data_directory = tmp_path / "data"
     with start_cluster(data_directory, 1) as cluster:
@@ -339,83 +376,6 @@ def test_close_raises_if_the_only_copy_is_not_saved(tmp_path, caplog, has_other_
         with nullcontext() if has_other_copy else pytest.raises(ro.ClusterError, match="did not save"):
             cluster.close()
     assert ("did not save" in caplog.text) == has_other_copy
-
-
-@pytest.mark.parametrize("backup_start", [0, 10])
-def test_backup_without_manifests_is_restored_only_over_its_own_continuation(tmp_path, backup_start):
-    """A node that was killed has no valid manifest."""
-
-    def copy_directory(source, target):
-        shutil.copytree(tmp_path / source, tmp_path / target, dirs_exist_ok=True)
-
-    for start in (0, 10, 20):
-        with start_cluster(tmp_path / "data") as cluster:
-            publish_range(cluster, start)
-        for path in tmp_path.glob("data/*/blocks/manifest"):
-            path.unlink()
-        copy_directory("data", f"backup-{start}")
-        if start:
-            copy_directory(f"backup-{0 if start == 10 else backup_start}", "data")
-    if backup_start:
-        with pytest.raises(ro.ClusterError, match="two histories"):
-            start_cluster(tmp_path / "data").close()
-        shutil.rmtree(tmp_path / "data")
-        copy_directory(f"backup-{backup_start}", "data")
-    with start_cluster(tmp_path / "data") as cluster:
-        check_range(cluster, backup_start)
-
-
-@pytest.mark.parametrize("has_diverged", [False, True])
-def test_backup_of_killed_nodes_is_restored_over_a_replaced_disk(tmp_path, has_diverged):
-    def copy_directory(source, target):
-        ignore = shutil.ignore_patterns("manifest")
-        shutil.copytree(tmp_path / source, tmp_path / target, ignore=ignore, dirs_exist_ok=True)
-
-    for start in (0, 10):
-        with start_cluster(tmp_path / "data") as cluster:
-            publish_range(cluster, start)
-        copy_directory("data", f"backup-{start}")
-    if has_diverged:
-        shutil.rmtree(tmp_path / "data")
-        copy_directory("backup-0", "data")
-        for path in list(tmp_path.glob("data/*/blocks")):
-            shutil.rmtree(path)
-    with start_cluster(tmp_path / "data") as cluster:
-        if not has_diverged:
-            cluster.restart_node(0, wipe=True)
-        publish_range(cluster, 20)
-    copy_directory("backup-10", "data")
-    with (
-        pytest.raises(ro.ClusterError, match="two histories") if has_diverged else nullcontext(),
-        start_cluster(tmp_path / "data") as cluster,
-    ):
-        check_range(cluster, 10)
-
-
-def restore_without_history_files(directory):
-    """Restore backup-10 over another history. Release 0.3 wrote neither manifests nor history files."""
-
-    def copy_directory(source, target):
-        shutil.copytree(directory / source, directory / target, dirs_exist_ok=True)
-
-    for start in (0, 10, 20):
-        with start_cluster(directory / "data") as cluster:
-            publish_range(cluster, start)
-        for path in [*directory.glob("data/*/blocks/manifest"), *directory.glob("data/*/blocks/history-*")]:
-            path.unlink()
-        copy_directory("data", f"backup-{start}")
-        if start:
-            copy_directory(f"backup-{start - 10}", "data")
-
-
-def test_backup_of_an_earlier_release_is_refused_over_another_history(tmp_path):
-    restore_without_history_files(tmp_path)
-    paths = set(tmp_path.glob("data/*/blocks/*.segment"))
-    with pytest.raises(ro.ClusterError, match="different contents"):
-        start_cluster(tmp_path / "data").close()
-    assert set(tmp_path.glob("data/*/blocks/*.segment")) == paths
-    with start_cluster(tmp_path / "backup-10") as cluster:
-        check_range(cluster, 10)
 
 
 @pytest.mark.parametrize("is_shutdown_requested", [False, True])

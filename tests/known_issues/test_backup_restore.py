@@ -1,47 +1,50 @@
-"""Open bugs of restores. The README's known issues describe them."""
+"""Restores that once mixed two histories, or were refused without reason."""
 
 import shutil
-from contextlib import suppress
 
 import pytest
 
 import reorder as ro
 from reorder.coordinator.record import Record
-from reorder.node.history_files import has_diverged_histories, record_token
+from reorder.node.disk_identity import DiskIdentity
 from reorder.protocol.cluster import HistoryPosition
-from tests.integration.test_restarts import (
-    check_range,
-    restore_without_history_files,
-    start_cluster,
-)
+from tests.integration.test_backups import create_diverged_backups, invoke_restore
+from tests.integration.test_restarts import check_range, start_cluster
+from tests.unit.storage_harness import StoreHarness
+from tests.unit.test_disk_identity import write_segments
 
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a segment does not name its history")
 def test_incomplete_backup_of_an_earlier_release_is_restored_over_another_history(tmp_path):
     """The nodes were killed before they had written the array, so it is lost."""
-    restore_without_history_files(tmp_path)
-    for path in tmp_path.glob("backup-10/*/blocks/*.segment"):
-        (tmp_path / "data" / path.relative_to(tmp_path / "backup-10")).unlink()
-    with suppress(ro.ClusterError), start_cluster(tmp_path / "data") as cluster:
+    create_diverged_backups(tmp_path, has_token_files=False)
+    for path in list(tmp_path.glob("backup-10/*/blocks/*.segment")):
+        path.unlink()
+    result = invoke_restore(tmp_path / "backup-10", tmp_path / "data")
+    assert (result.exit_code, "must be empty" in result.output) == (1, True)
+    assert invoke_restore(tmp_path / "backup-10", tmp_path / "restored").exit_code == 0
+    with start_cluster(tmp_path / "restored") as cluster, pytest.raises(ro.DataLostError):
         check_range(cluster, 10)
 
+    # The blocks of the other history have the keys that the backup lacks.
+    shutil.rmtree(tmp_path / "restored/node-0")
+    shutil.copytree(tmp_path / "data/node-0", tmp_path / "restored/node-0")
+    with pytest.raises(ro.ClusterError, match="history_id=original"):
+        start_cluster(tmp_path / "restored").close()
 
-@pytest.mark.parametrize(
-    "election_count",
-    [
-        64,
-        pytest.param(
-            65, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a view has 64 tokens")
-        ),
-    ],
-)
+
+@pytest.mark.parametrize("election_count", [64, 65])
 def test_history_of_a_replaced_disk_continues_that_of_an_old_backup(tmp_path, election_count):
     for name, token in (("backup", 1), ("blocks", 1 + election_count)):
-        positions = {item: HistoryPosition(item, item, 0) for item in range(1, token)}
-        view = Record(history_token=token, final_positions=positions).make_view(False)
-        (tmp_path / name).mkdir()
-        record_token(tmp_path / name, None, token, view.earlier_history_tokens)
+        with StoreHarness(tmp_path / name) as harness:
+            position = HistoryPosition(token, 5 + token, 0)
+            DiskIdentity(tmp_path / name, "node-0").record_position(position, "original", harness.store)
+            write_segments(harness)
     shutil.copytree(tmp_path / "backup", tmp_path / "blocks", dirs_exist_ok=True)
-    assert not has_diverged_histories(tmp_path / "blocks")
+    positions = {item: HistoryPosition(item, 5 + item, 0) for item in range(1, token)}
+    record = Record(history_token=token, final_positions=positions)
+    identity = DiskIdentity(tmp_path / "blocks", "node-0")
+    assert record.contains_position(identity.load_position())
+    assert sorted(identity.tokens) == [1, token]
+    assert all(record.contains_position(HistoryPosition(item, 0, 0)) for item in identity.tokens)

@@ -1,4 +1,4 @@
-"""Open bugs of coordinators that start with a directory of another history or release."""
+"""Coordinators that start with a directory of another history or release."""
 
 from contextlib import ExitStack
 
@@ -18,7 +18,6 @@ from tests.integration.test_cli import connection_file, invoke_command, start_co
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the restored log has the highest term")
 @run_with_clients
 async def test_first_election_prefers_two_original_logs_to_one_restored_log(cluster, tmp_path):  # noqa: F811
     addresses = cluster.connection.coordinators

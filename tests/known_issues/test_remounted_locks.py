@@ -1,4 +1,4 @@
-"""`reorder down` finds the servers by their locks, which a new FUSE mount does not show."""
+"""`reorder down` must not depend on the locks of the servers, which a new FUSE mount does not show."""
 
 from contextlib import suppress
 
@@ -12,7 +12,6 @@ from tests.integration.test_restarts import publish_range, start_cluster
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node without a lock counts as remote")
 def test_down_reports_a_failed_save_after_a_remount(tmp_path):
     with start_cluster(tmp_path) as cluster:
         for directory in cluster.node_directories:

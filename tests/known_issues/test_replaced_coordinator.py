@@ -1,13 +1,10 @@
-"""A coordinator that is replaced while it runs is not told of a shutdown."""
-
-import pytest
+"""A coordinator that is replaced while it runs must not outlive the cluster."""
 
 from reorder.protocol.coordination import ReplaceRequest, ShutdownRequest
 from tests.simulation.link_clients import LinkCluster
 from tests.simulation.test_coordinator_handover import send_admin_request
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the present replicas get the notice")
 def test_shutdown_stops_a_replaced_coordinator():
     cluster = LinkCluster(node_count=2, expected_node_count=2)
     cluster.scheduler.run_for(5)

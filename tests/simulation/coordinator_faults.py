@@ -166,8 +166,19 @@ class FaultSimulation(LinkCluster):
             self._disk_copies.append((address, self.coordinators.disks[address].content))
             self._random.choice(faults)()
             self.scheduler.run_for(self._random.expovariate(self._random.choice([0.5, 2, 50])))
+            self._check_replicas()
             self._continue_replacement()
         self._check_progress()
+        self._check_replicas()
+
+    def _check_replicas(self):
+        """The replicas have one history, and only a replaced one may be dismissed."""
+        for address in self.coordinators.addresses:
+            replica = self.coordinators.processes[address].machine.replica
+            if replica.mismatch is not None:
+                raise HistoryError(replica.mismatch)
+            if replica.dismissal and not (self._replacement and self._replacement.old_address == address):
+                raise HistoryError(f"{address} was dismissed")
 
     def _check_progress(self):
         self._heal_faults()

@@ -40,8 +40,8 @@ def plant_vote_without_catching_up(monkeypatch):
 def plant_acknowledgement_before_sync(monkeypatch):
     write_entries = Log.write_entries
 
-    def write_and_count_as_durable(log, first_index, entries):
-        write_entries(log, first_index, entries)
+    def write_and_count_as_durable(log, *arguments):
+        write_entries(log, *arguments)
         log.durable_index = log.last_index
 
     monkeypatch.setattr(Log, "write_entries", write_and_count_as_durable)

@@ -189,7 +189,7 @@ def test_failed_disks_cost_the_quorum_only_while_they_fail(failed_count):
     assert (cluster.scheduler.now - driver.link.last_contact_time > 9) == (failed_count == 3)
     cluster.admin.process.send(leader_address, StatusRequest())
     cluster.scheduler.run_for(0.1)
-    assert cluster.admin.replies[-1].disk_error == "no space"
+    assert cluster.admin.replies[-1].error == "no space"
     for address in addresses:
         cluster.coordinators.disks[address].error = None
     cluster.scheduler.run_until(lambda: driver.notices[-1] == CutCommitted(1, 1))

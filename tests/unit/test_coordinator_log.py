@@ -48,14 +48,19 @@ def write_sample_log():
     return disk.content, sizes
 
 
-@pytest.mark.parametrize(("previous_term", "expected_last_index"), [(4, 0), (5, 11), (6, 0)])
-def test_follower_discards_a_snapshot_of_another_history(previous_term, expected_last_index):
+@pytest.mark.parametrize(
+    ("previous_term", "previous_author", "history_id", "expected_last_index"),
+    [(5, 7, "a", 11), (4, 7, "a", 10), (6, 7, "a", 10), (5, 8, "a", 10), (5, 7, "b", 10)],
+)
+def test_follower_refuses_another_history(previous_term, previous_author, history_id, expected_last_index):
     disk = MemoryDisk()
     disk.error = None
-    open_log(disk).install_snapshot(LogSnapshot(10, 5, (("a:1", "b:1", "c:1"),), b"state"))
+    open_log(disk).install_snapshot(LogSnapshot(10, 5, (("a:1", "b:1", "c:1"),), b"state", 7, "a"))
     replica = Replica("a:1", Mock(), Mock(), disk, Random(0))
-    replica.handle_message("b:1", AppendRequest(9, 0, 10, previous_term, [LogEntry(9)], None, 11, 0), 0.0)
+    request = AppendRequest(9, 0, 10, previous_term, [LogEntry(9)], None, 11, 0, previous_author, history_id)
+    replica.handle_message("b:1", request, 0.0)
     assert replica.log.last_index == expected_last_index
+    assert (replica.mismatch is None) == (expected_last_index == 11)
 
 
 def test_log_survives_a_restart():
@@ -87,7 +92,7 @@ def test_any_corrupt_byte_makes_the_log_an_untrusted_prefix():
 
 
 def test_unknown_format_version_is_refused():
-    with pytest.raises(ValueError, match="format version 9, expected 1, 2 or 4"):
+    with pytest.raises(ValueError, match="format version 9, expected 1, 2, 4 or 5"):
         open_log(MemoryDisk(b"REORDLOG\x09\0\0\0"))
 
 

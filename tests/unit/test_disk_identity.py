@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from reorder.errors import ClusterError
-from reorder.node.disk_identity import DiskIdentity
+from reorder.node.disk_identity import DiskIdentity, assign_history_id
 from reorder.protocol.cluster import HistoryPosition
 from reorder.protocol.identifiers import ID_BITS_PER_EPOCH
 from reorder.storage.interface import CACHE_VERSION_ID
@@ -31,7 +31,7 @@ def test_directory_of_an_earlier_release_opens_at_each_step_of_its_migration(tmp
         assert identity.load_position() == HistoryPosition(0, 5, 0)
         (tmp_path / "identity").touch()
         assert identity.load_position() is None
-        identity.record_position(HistoryPosition(7, 6, 2), harness.store)
+        identity.record_position(HistoryPosition(7, 6, 2), "a", harness.store)
         harness.restart()
         assert identity.load_position() == HistoryPosition(7, 6, 2)
         assert len(list(tmp_path.glob("*.segment"))) == 2
@@ -40,12 +40,12 @@ def test_directory_of_an_earlier_release_opens_at_each_step_of_its_migration(tmp
 def test_segments_that_are_newer_than_the_identity_are_kept_but_not_used(tmp_path):
     with StoreHarness(tmp_path) as harness:
         identity = DiskIdentity(tmp_path, "node-0")
-        identity.record_position(HistoryPosition(7, 3, 2), harness.store)
+        identity.record_position(HistoryPosition(7, 3, 2), "a", harness.store)
         write_segments(harness)
         assert identity.load_position() == HistoryPosition(7, 3, 2)
         with closing(BlockStore(tmp_path, 0, 0, lambda _: None, identity.orphan_paths)) as store:
             assert (store.get_keys(), list(tmp_path.glob("*.orphan"))) == (KEYS[:1], [])
-            identity.record_position(HistoryPosition(8, 9, 2), store)
+            identity.record_position(HistoryPosition(8, 9, 2), "a", store)
         harness.restart()
         assert (harness.store.get_keys(), len(list(tmp_path.glob("*.orphan")))) == (KEYS[:1], 1)
 
@@ -53,7 +53,7 @@ def test_segments_that_are_newer_than_the_identity_are_kept_but_not_used(tmp_pat
 @pytest.mark.parametrize("damage_file", [Path.unlink, lambda path: path.write_bytes(bytes(512))])
 def test_position_survives_the_loss_of_the_identity_file(tmp_path, damage_file):
     with StoreHarness(tmp_path) as harness:
-        DiskIdentity(tmp_path, "node-0").record_position(HistoryPosition(7, 6, 2), harness.store)
+        DiskIdentity(tmp_path, "node-0").record_position(HistoryPosition(7, 6, 2), "a", harness.store)
         write_segments(harness)
     damage_file(tmp_path / "identity")
     assert DiskIdentity(tmp_path, "node-0").load_position() == HistoryPosition(7, 6, 2)
@@ -61,39 +61,44 @@ def test_position_survives_the_loss_of_the_identity_file(tmp_path, damage_file):
     assert DiskIdentity(tmp_path, "node-0").load_position() is None
 
 
-def test_manifest_excludes_other_segments_only_at_its_own_position(tmp_path):
-    with StoreHarness(tmp_path) as harness:
-        identity = DiskIdentity(tmp_path, "node-0")
-        identity.record_position(HistoryPosition(7, 6, 2), harness.store)
-        harness.restart()
-        identity.write_manifest()
-        write_segments(harness)
-        (restarted_identity := DiskIdentity(tmp_path, "node-0")).load_position()
-        assert len(restarted_identity.orphan_paths) == 2
-        identity.record_position(HistoryPosition(7, 7, 2), harness.store)
-    restarted_identity.load_position()
-    assert not restarted_identity.orphan_paths
-
-
-def test_node_without_segments_continues_the_history_of_its_restored_identity(tmp_path):
-    def run_node(position):
-        identity = DiskIdentity(directory, "node-0")
-        identity.load_position()
+def test_copy_over_a_directory_adds_its_token(tmp_path):
+    def run_node(token):
         with StoreHarness(directory) as harness:
-            identity.record_position(position, harness.store)
-            harness.restart()
-            if position.token == 3:
-                write_segments(harness)
+            DiskIdentity(directory, "node-0").record_position(
+                HistoryPosition(token, 6, 0), "a", harness.store
+            )
+            write_segments(harness)
+
+    def load_tokens():
+        (identity := DiskIdentity(directory, "node-0")).load_position()
+        return sorted(identity.tokens)
 
     (directory := tmp_path / "blocks").mkdir()
-    for token in (1, 2):
-        run_node(HistoryPosition(token, 4 + token, 0))
-        shutil.copytree(directory, tmp_path / f"backup-{token}")
-    shutil.copytree(tmp_path / "backup-1", directory, dirs_exist_ok=True)
-    run_node(HistoryPosition(3, 6, 0))
-    shutil.copytree(tmp_path / "backup-2", directory, dirs_exist_ok=True)
-    with pytest.raises(ClusterError, match="two histories"):
-        DiskIdentity(directory, "node-0").load_position()
+    run_node(1)
+    shutil.copytree(directory, tmp_path / "backup")
+    run_node(2)
+    assert load_tokens() == [2]
+    shutil.copytree(tmp_path / "backup", directory, dirs_exist_ok=True)
+    assert load_tokens() == [1, 2]
+    run_node(3)
+    assert load_tokens() == [3]
+
+
+@pytest.mark.parametrize(
+    ("content", "expected_position"),
+    [(None, HistoryPosition(0, 5, 0)), ('{"node_id":"node-0","position":[7,6,2]}', HistoryPosition(7, 6, 2))],
+)
+def test_directory_of_an_earlier_release_has_the_original_history_until_a_restore(
+    tmp_path, content, expected_position
+):
+    with StoreHarness(tmp_path) as harness:
+        write_segments(harness)
+    if content is not None:
+        (tmp_path / "identity").write_text(content)
+    identity = DiskIdentity(tmp_path, "node-0")
+    assert (identity.load_position(), identity.history_id) == (expected_position, "original")
+    assign_history_id(tmp_path, "restored")
+    assert (identity.load_position(), identity.history_id) == (expected_position, "restored")
 
 
 @pytest.mark.parametrize(

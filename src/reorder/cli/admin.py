@@ -13,12 +13,11 @@ from prometheus_client import CollectorRegistry, start_http_server
 from reorder.cli import options
 from reorder.cli.foreground import stop_on_signal
 from reorder.cli.report import StatusCollector, format_status
-from reorder.coordinator.admin import drain_nodes, get_status, request_shutdown
+from reorder.coordinator.admin import drain_nodes, get_status
+from reorder.coordinator.shutdown import shut_down_cluster
 from reorder.deploy.directories import find_running_servers, is_directory_locked
 from reorder.deploy.launcher import STOP_GRACE_SECONDS
-from reorder.deploy.temporary import is_directory_temporary
 from reorder.errors import ClusterError
-from reorder.node.stopping import SAVED_MARKER_NAME
 from reorder.protocol.coordination import ClusterStatus
 from reorder.transport.credentials import ConnectionInfo, read_connection_file
 
@@ -77,28 +76,24 @@ def _fetch_report(connection: ConnectionInfo, timeout: float, as_json: bool, nod
 @options.connection_file_option
 @options.timeout_option
 def stop_cluster(connection_file: Path, timeout: float) -> None:
-    """Stop the coordinators and the nodes. For a cluster from `reorder up`, wait until they have exited."""
+    """Stop the coordinators and the nodes. For a cluster from `reorder up`, wait until they have exited.
+
+    The exit status is 0 only if each node with a data directory has confirmed the write of its blocks.
+    """
     data_directory = connection_file.resolve().parent
     # The launcher of a LocalCluster outlives its servers. Only that of a command has a link to the file.
     launcher_timeout = inf if connection_file.is_symlink() else LAUNCHER_EXIT_SECONDS
     connection = read_connection_file(connection_file)
     server_directories = find_running_servers(data_directory, connection.credentials)
-    node_directories = [path for path in server_directories if path.name.startswith("node-")]
-    is_temporary = is_directory_temporary(data_directory)
-    request_shutdown(connection, timeout)
     stop_timeout = timeout + 2 * STOP_GRACE_SECONDS
+    failure = shut_down_cluster(connection, timeout, stop_timeout)
+    # The locks only tell when the directories can be used again.
     if not _wait_for_locks(server_directories, stop_timeout):
         raise ClusterError(f"the cluster in {data_directory} accepted the request but is still running")
     _wait_for_locks([data_directory], min(launcher_timeout, stop_timeout))
-    failed_names = sorted(path.name for path in node_directories if not (path / SAVED_MARKER_NAME).exists())
-    if failed_names and not is_temporary:
-        raise ClusterError(
-            f"the cluster has stopped, but {failed_names} did not save all committed blocks; their logs are "
-            f"in data_directory={data_directory}"
-        )
+    if failure is not None:
+        raise ClusterError(f"the cluster accepted the request to stop, but {failure}")
     click.echo("Stopped the cluster.")
-    if not server_directories:
-        click.echo("The command on each host exits when its nodes have saved their blocks.")
 
 
 def _wait_for_locks(directories: list[Path], timeout: float) -> bool:

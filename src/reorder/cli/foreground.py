@@ -9,7 +9,7 @@ from contextlib import contextmanager, suppress
 
 import click
 
-from reorder.coordinator.config import SHUTDOWN_MARKER_NAME
+from reorder.coordinator.config import REMOVED_MARKER_NAME, SHUTDOWN_MARKER_NAME
 from reorder.deploy.launcher import Launcher
 
 POLL_SECONDS = 0.2
@@ -71,7 +71,12 @@ def _poll_servers(launcher: Launcher) -> None:
             raise click.ClickException("every server on this host has failed")
         # A paused or disconnected node misses the shutdown notice, and must not outlive the coordinators.
         # Nor must a paused coordinator outlive the majority.
-        stopped_names = {name for name in coordinator_names if exit_codes.get(name) == 0}
+        stopped_names = {
+            name
+            for name in coordinator_names
+            if exit_codes.get(name) == 0
+            and not (launcher.data_directory / name / REMOVED_MARKER_NAME).exists()
+        }
         # SIGTERM also gives status 0. With several coordinators, the nodes would then stop without a drain.
         is_shut_down = len(stopped_names) > len(running_names & coordinator_names) and (
             len(coordinator_names) == 1

@@ -13,6 +13,7 @@ _COMMANDS = {
     "logs": ("logs:show_logs", "Print the logs of a cluster's servers."),
     "drain": ("admin:drain_members", "Move the data of some nodes to the others, and stop them."),
     "down": ("admin:stop_cluster", "Stop a cluster."),
+    "restore": ("restore:restore_data_directory", "Restore a cluster's data directory from a backup."),
     "demo": ("demo:demo", "Run a climate analysis that recovers from two task failures."),
     "init": ("multi_host:create_connection_file", "Create the connection file of a multi-host cluster."),
     "coordinator": ("multi_host:run_coordinator", "Start or replace one coordinator replica."),

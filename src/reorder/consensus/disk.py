@@ -18,6 +18,7 @@ from reorder.linux import UNSUPPORTED_LOCK_ERRNOS, read_boot_id
 
 logger = logging.getLogger(__name__)
 
+LOG_FILE_NAME = "record.log"
 RETRY_INTERVAL = 0.5
 WRITE_TIMEOUT = 45.0
 MIN_BYTES_PER_SECOND = 1 << 18
@@ -45,7 +46,7 @@ class FileDisk:
 
     def __init__(self, directory: Path) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._log_path = directory / "record.log"
+        self._log_path = directory / LOG_FILE_NAME
         self._write_error: str | None = None
         self._write_deadline = inf
         self._boot_id = read_boot_id()

@@ -13,10 +13,12 @@ from typing import Protocol
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
+from reorder.protocol.coordination import ORIGINAL_HISTORY_ID
+
 logger = logging.getLogger(__name__)
 
-FORMAT_VERSION = 4
-"""Versions 2 and 4 add fields to the commands and the state. Their defaults give older files their meaning.
+FORMAT_VERSION = 5
+"""Versions 2, 4 and 5 only add fields, whose defaults give older files their meaning.
 
 Number 3 is taken by encrypted_disk, which wraps a file of this format.
 """
@@ -54,6 +56,8 @@ class LogEntry(Struct, frozen=True, array_like=True):
     command: bytes = b""
     configuration: Configuration = ()
     """If not empty, it takes effect as soon as the entry is in the log."""
+    author: int = 0
+    """The incarnation of the leader. Two copies of a log that both run reuse terms, but not incarnations."""
 
 
 class LogSnapshot(Struct, frozen=True, tag=0, array_like=True):
@@ -63,6 +67,8 @@ class LogSnapshot(Struct, frozen=True, tag=0, array_like=True):
     term: int = 0
     configuration: Configuration = ()
     state: bytes = b""
+    author: int = 0
+    history_id: str = ORIGINAL_HISTORY_ID
 
 
 class _Vote(Struct, tag=1, array_like=True):
@@ -75,6 +81,8 @@ class _Entries(Struct, tag=2, array_like=True):
 
     first_index: int
     entries: list[LogEntry]
+    commit_index: int = 0
+    """A lower bound: a commit alone causes no write."""
 
 
 _Record = LogSnapshot | _Vote | _Entries
@@ -90,9 +98,9 @@ def _decode_records(data: bytes) -> tuple[list[_Record], bool]:
     if not data.startswith(_MAGIC) or len(data) < len(_FILE_HEADER):
         return [], not data
     version = int.from_bytes(data[len(_MAGIC) : len(_FILE_HEADER)], "little")
-    if version not in (1, 2, FORMAT_VERSION):
+    if version not in (1, 2, 4, FORMAT_VERSION):
         raise ValueError(
-            f"the coordinator log has format version {version}, expected 1, 2 or {FORMAT_VERSION}"
+            f"the coordinator log has format version {version}, expected 1, 2, 4 or {FORMAT_VERSION}"
         )
     decoder = msgpack.Decoder(_Record)
     records: list[_Record] = []
@@ -126,6 +134,7 @@ class Log:
         records, is_intact = _decode_records(data)
         if not is_intact:
             logger.warning("The log is torn or corrupt after %d records; the rest is discarded", len(records))
+        stored_commit_index = 0
         for record in records:
             if isinstance(record, LogSnapshot):
                 self.snapshot = record
@@ -133,10 +142,11 @@ class Log:
                 self.term, self.voted_for = record.term, record.incarnation
             else:
                 self._entries[record.first_index - self.snapshot.index - 1 :] = record.entries
+                stored_commit_index = record.commit_index
         if migrate is not None:
             self.snapshot = replace(self.snapshot, state=migrate(self.snapshot.state, True))
             self._entries = [replace(entry, command=migrate(entry.command, False)) for entry in self._entries]
-        self.commit_index = self.snapshot.index
+        self.commit_index = max(self.snapshot.index, stored_commit_index)
         """The entries up to it are committed and applied."""
         self.is_current = is_current and is_intact and not self.is_empty
         """The log is known to have everything that this replica ever acknowledged."""
@@ -150,6 +160,11 @@ class Log:
         return self.snapshot.index == 0
 
     @property
+    def history_id(self) -> str:
+        """An empty log takes that of the first snapshot that it receives."""
+        return self.snapshot.history_id
+
+    @property
     def last_index(self) -> int:
         return self.snapshot.index + len(self._entries)
 
@@ -160,6 +175,15 @@ class Log:
 
     def get_addresses(self) -> tuple[str, ...]:
         return tuple(dict.fromkeys(address for replicas in self.configuration for address in replicas))
+
+    def get_leaving_addresses(self) -> list[str]:
+        """Return the replicas whose removal is in the log, but is not known to have committed."""
+        if self.configuration_index <= self.commit_index:
+            return []
+        committed = (
+            address for replicas in self._find_configuration(self.commit_index)[1] for address in replicas
+        )
+        return sorted(set(committed).difference(self.get_addresses()))
 
     def get_entry(self, index: int) -> LogEntry:
         return self._entries[index - self.snapshot.index - 1]
@@ -173,6 +197,10 @@ class Log:
             return self.snapshot.term
         return self.get_entry(index).term if self.snapshot.index < index <= self.last_index else None
 
+    def get_author(self, index: int) -> int:
+        """index must not be beyond the log or inside the snapshot."""
+        return self.snapshot.author if index == self.snapshot.index else self.get_entry(index).author
+
     def get_last_position(self) -> tuple[int, int]:
         """Return (term, index) of the last entry, which orders logs by how up to date they are."""
         return self._entries[-1].term if self._entries else self.snapshot.term, self.last_index
@@ -185,19 +213,20 @@ class Log:
         self.is_current = True
         self._write(b"")
 
-    def write_entries(self, first_index: int, entries: list[LogEntry]) -> None:
-        """Replace every entry from first_index on."""
+    def write_entries(self, first_index: int, entries: list[LogEntry], commit_index: int = 0) -> None:
+        """Replace every entry from first_index on. commit_index can exceed the applied index."""
         if first_index <= self.last_index:
             self._limit_durable_index(first_index - 1)
         self._entries[first_index - self.snapshot.index - 1 :] = entries
         if first_index <= self.configuration_index or any(entry.configuration for entry in entries):
             self.configuration_index, self.configuration = self._find_configuration(self.last_index)
-        data = _encode_record(_Entries(first_index, entries))
+        data = _encode_record(_Entries(first_index, entries, max(self.commit_index, commit_index)))
         self._appended_bytes += len(data)
         self._write(data)
 
     def make_snapshot(self, index: int, state: bytes) -> LogSnapshot:
-        return LogSnapshot(index, self.get_term(index) or 0, self._find_configuration(index)[1], state)
+        term, configuration = self.get_term(index) or 0, self._find_configuration(index)[1]
+        return LogSnapshot(index, term, configuration, state, self.get_author(index), self.history_id)
 
     def install_snapshot(self, snapshot: LogSnapshot) -> None:
         """Keep the entries after the snapshot only if the log agrees with it."""
@@ -211,12 +240,9 @@ class Log:
         self.configuration_index, self.configuration = self._find_configuration(self.last_index)
         self._rewrite_file()
 
-    def discard_history(self) -> None:
-        """Remove the snapshot and the entries, and keep the term and the vote."""
-        self.is_current = False
-        self._limit_durable_index(0)
-        self._entries = []
-        self.install_snapshot(LogSnapshot())
+    def set_history_id(self, history_id: str) -> None:
+        self.snapshot = replace(self.snapshot, history_id=history_id)
+        self._rewrite_file()
 
     def call_when_durable(self, callback: Callable[[], None]) -> None:
         """Run callback once every change so far is durable."""
@@ -240,7 +266,7 @@ class Log:
         records: list[_Record] = [
             _Vote(self.term, self.voted_for),
             self.snapshot,
-            _Entries(self.snapshot.index + 1, self._entries),
+            _Entries(self.snapshot.index + 1, self._entries, self.commit_index),
         ]
         self._write(b"".join([_FILE_HEADER, *map(_encode_record, records)]), replace=True)
 

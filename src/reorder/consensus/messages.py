@@ -10,6 +10,7 @@ class VoteRequest(ControlMessage):
     is_pre_vote: bool
     incarnation: int
     last_position: tuple[int, int]
+    history_id: str
 
 
 class VoteReply(ControlMessage):
@@ -31,6 +32,8 @@ class AppendRequest(ControlMessage):
     commit_index: int
     admitted_incarnation: int
     """The receiver has caught up and may vote, if this is its incarnation."""
+    previous_author: int
+    history_id: str
 
 
 class AppendReply(ControlMessage):
@@ -43,4 +46,20 @@ class AppendReply(ControlMessage):
     """If accepted, the durable prefix that matches the leader's log. Otherwise the index to resend after."""
 
 
-ConsensusMessage = VoteRequest | VoteReply | AppendRequest | AppendReply
+class HistoryMismatch(ControlMessage):
+    """Answers an AppendRequest of another history. The sender has not changed its log."""
+
+    request_term: int
+    reason: str
+
+
+class Dismissal(ControlMessage):
+    """From a leader that has committed in its term: the receiver is not one of its replicas."""
+
+    term: int
+    configuration_index: int
+    mismatch: str | None
+    """HistoryMismatch.reason, or None if the committed configuration lacks the receiver."""
+
+
+ConsensusMessage = VoteRequest | VoteReply | AppendRequest | AppendReply | HistoryMismatch | Dismissal

@@ -10,9 +10,9 @@ an election or a commit, is a majority of voting replicas, or else every replica
 Every committed entry is on two of three disks, so this is safe while at most one replica has lost state and
 not yet caught up. With two empty disks there is no quorum. Two old disks cannot be told from current ones.
 
-A restore abandons the history that followed the backup, but an absent replica keeps it. min_campaign_term
-gives the history that resumed last the highest terms, so that replica loses every election, and discards its
-log. The same holds when the original logs resume after a restored copy has run.
+A log belongs to another history if it has another history id, or if it contradicts a committed entry, as
+after a manual copy that has run. Such a log is never overwritten. Its replica counts as an empty disk, and is
+dismissed once the others have a leader.
 """
 
 import logging
@@ -22,11 +22,13 @@ from math import inf
 from random import Random
 from typing import Protocol
 
-from reorder.consensus.log import Disk, Log, LogEntry, LogSnapshot, Migration
+from reorder.consensus.log import Disk, Log, LogSnapshot, Migration
 from reorder.consensus.messages import (
     AppendReply,
     AppendRequest,
     ConsensusMessage,
+    Dismissal,
+    HistoryMismatch,
     VoteReply,
     VoteRequest,
 )
@@ -42,6 +44,8 @@ BACKOFF_WINDOW = 20.0
 """Each further term within this time lengthens the election timeout, to suit a slow disk or host."""
 PRE_VOTE_INTERVAL = 0.1
 RECOVERY_TIMEOUT = 0.5
+REPLACEMENT_TIMEOUT = 60.0
+"""A replica that starts at a removed address waits this long for a replacement to add it again."""
 
 
 class Application(Protocol):
@@ -52,6 +56,9 @@ class Application(Protocol):
     def encode_state(self) -> bytes: ...
 
     def restore_state(self, state: bytes) -> None: ...
+
+    def is_continued_by(self, state: bytes) -> bool:
+        """Return whether further commands can lead from the present state to state."""
 
     def start_leadership(self) -> None:
         """This replica leads, and has applied every command that was committed before."""
@@ -78,8 +85,14 @@ class Replica:
         self._disk = disk
         self.is_voting = False
         self.election_timeout = ELECTION_TIMEOUT
-        self.min_campaign_term = 0
-        """A term above any that another copy of the log can have reached before this start."""
+        self.mismatch: str | None = None
+        """Why this replica has last refused a peer of another history."""
+        self.dismissal: Dismissal | None = None
+        """Once it is set, the process should exit."""
+        self._refused_leader: tuple[str, int] | None = None
+        """The address and the term."""
+        self._is_refused = False
+        """A majority has refused the history of this replica."""
         self.leader: str | None = None
         self._now = 0.0
         self._leader_contact_time = -inf
@@ -92,6 +105,9 @@ class Replica:
         self._round_number = 0
         self._replicator: LogReplicator | None = None
         application.restore_state(self.log.snapshot.state)
+        for index in range(self.log.snapshot.index + 1, self.log.commit_index + 1):
+            if command := self.log.get_entry(index).command:
+                application.apply_command(command)
 
     @property
     def is_leader(self) -> bool:
@@ -116,12 +132,12 @@ class Replica:
         return self.log.configuration[0]
 
     def propose_command(self, command: bytes) -> None:
-        self._append_entry(LogEntry(self.log.term, command))
+        self._get_replicator().append_entry(self._now, command)
 
     def propose_addresses(self, addresses: tuple[str, ...]) -> None:
         if self.get_stable_addresses() is None:
             raise RuntimeError(f"configuration={self.log.configuration} is still changing")
-        self._append_entry(LogEntry(self.log.term, b"", (*self.log.configuration, addresses)))
+        self._get_replicator().append_entry(self._now, configuration=(*self.log.configuration, addresses))
 
     def handle_tick(self, now: float) -> None:
         """now counts from 0 at the start of the replica."""
@@ -135,7 +151,7 @@ class Replica:
             self._replicator.send_heartbeats(now)
             if not self._replicator.has_responsive_quorum(now):
                 self._step_down()
-        elif now >= self._election_deadline:
+        elif now >= self._election_deadline and not self._is_refused:
             self.leader = None
             self._start_campaign(is_pre_vote=True)
 
@@ -152,6 +168,20 @@ class Replica:
         self._now = now
         if self._disk.error is not None:
             return  # A replica that cannot store anything must not count toward a responsive quorum.
+        if isinstance(message, Dismissal):
+            self._handle_dismissal(message)
+        elif isinstance(message, HistoryMismatch):
+            self._handle_mismatch(peer, message)
+        elif isinstance(message, VoteRequest | AppendRequest) and (
+            reason := self._find_mismatch(peer, message)
+        ):
+            self._refuse_request(peer, message, reason)
+        else:
+            self._handle_accepted_message(peer, message)
+
+    def _handle_accepted_message(
+        self, peer: str, message: VoteRequest | VoteReply | AppendRequest | AppendReply
+    ) -> None:
         if message.term > self.log.term and not (isinstance(message, VoteRequest) and message.is_pre_vote):
             self._step_down()
             self._set_term(message.term, 0)
@@ -163,8 +193,94 @@ class Replica:
             case AppendRequest():
                 self._handle_append_request(peer, message)
             case AppendReply() if self._replicator is not None:
-                self._replicator.handle_reply(peer, message, now)
+                self._replicator.handle_reply(peer, message, self._now)
                 self._advance_commit_index()
+
+    # Other histories, and removal
+
+    def _find_mismatch(self, peer: str, request: VoteRequest | AppendRequest) -> str | None:
+        """Return why the log of peer is of another history, if request proves that."""
+        log = self.log
+        if log.is_empty:
+            return None
+        if request.history_id != log.history_id:
+            return (
+                f"{self.address} has history_id={log.history_id}, but {peer} has "
+                f"history_id={request.history_id}"
+            )
+        if self._is_refused or (
+            isinstance(request, AppendRequest)
+            and request.term >= log.term
+            and (self._refused_leader == (peer, request.term) or self._has_diverged(request))
+        ):
+            return (
+                f"the logs of {self.address} and {peer} have diverged, as after a manual copy of a directory "
+                "instead of `reorder restore`"
+            )
+        return None
+
+    def _has_diverged(self, request: AppendRequest) -> bool:
+        """In one history, a term has one leader, and that leader has every entry committed before."""
+        log, snapshot = self.log, request.snapshot
+        if (
+            snapshot
+            and snapshot.index > log.commit_index
+            and not self._application.is_continued_by(snapshot.state)
+        ):
+            return True
+        origins = [(request.previous_term, request.previous_author)]
+        origins += [(entry.term, entry.author) for entry in request.entries]
+        for index, (term, author) in zip(
+            range(request.previous_index, log.last_index + 1), origins, strict=False
+        ):
+            own_index = max(index, log.snapshot.index)
+            own_term = log.get_term(own_index) or 0
+            if term == own_term:
+                if author != log.get_author(own_index):
+                    return True
+            elif index <= log.commit_index and (index == own_index or term > own_term):
+                return True
+        return False
+
+    def _refuse_request(self, peer: str, request: VoteRequest | AppendRequest, reason: str) -> None:
+        if reason != self.mismatch and isinstance(request, AppendRequest):
+            logger.warning("Refusing the leader: %s", reason)
+        self.mismatch = reason
+        if isinstance(request, AppendRequest):
+            self._refused_leader = (peer, request.term)
+            self._network.send(peer, HistoryMismatch(request.term, reason))
+        else:
+            self._network.send(peer, VoteReply(0, request, is_granted=True, is_voting=False, is_empty=True))
+
+    def _handle_mismatch(self, peer: str, message: HistoryMismatch) -> None:
+        if (replicator := self._replicator) is None:
+            return
+        replicator.handle_mismatch(peer, message, self._now)
+        mismatches = replicator.get_mismatches()
+        if has_quorum(self.log.configuration, mismatches, mismatches):
+            self._is_refused = True
+            self._step_down()
+        elif self.log.commit_index < replicator.first_index:
+            self._advance_commit_index()
+        elif peer in mismatches:
+            self._send_dismissal(peer, message.reason)
+
+    def _send_dismissal(self, address: str, mismatch: str | None = None) -> None:
+        self._network.send(address, Dismissal(self.log.term, self.log.configuration_index, mismatch))
+
+    def _handle_dismissal(self, message: Dismissal) -> None:
+        if message.mismatch is not None:
+            is_valid = self.mismatch is not None and self.leader is None
+        else:
+            # A new replica can have had a leader whose replacement did not commit. It does not vote then.
+            was_member = self.is_voting and self._leader_contact_time > -inf
+            is_valid = (
+                message.term >= self.log.term
+                and message.configuration_index >= self.log.configuration_index
+                and (was_member or self._now >= REPLACEMENT_TIMEOUT)
+            )
+        if is_valid:
+            self.dismissal = message
 
     # Elections
 
@@ -193,8 +309,10 @@ class Replica:
         self.log.mark_current()
 
     def _start_campaign(self, is_pre_vote: bool) -> None:
-        term = max(self.log.term + 1, self.min_campaign_term)
-        request = VoteRequest(term, is_pre_vote, self._incarnation, self.log.get_last_position())
+        log = self.log
+        request = VoteRequest(
+            log.term + 1, is_pre_vote, self._incarnation, log.get_last_position(), log.history_id
+        )
         self._campaign, self._votes = request, {}
         if is_pre_vote:
             self._election_deadline = self._now + PRE_VOTE_INTERVAL * self._random.uniform(1, 2)
@@ -202,13 +320,16 @@ class Replica:
             self._postpone_election()
             self._set_term(request.term, self._incarnation)
         # A replica that is being removed may have the only log that can win, until the removal has committed.
-        if self.address in self.log.get_addresses() or self.log.configuration_index > self.log.commit_index:
-            for address in self.log.get_addresses():
+        if self.address in log.get_addresses() or log.configuration_index > log.commit_index:
+            for address in log.get_addresses():
                 if address != self.address:
                     self._network.send(address, request)
             self._send_vote(request, True, partial(self._handle_vote_reply, self.address))
 
     def _handle_vote_request(self, peer: str, request: VoteRequest) -> None:
+        # A removed replica that has missed its dismissal campaigns.
+        if self.is_leader and (addresses := self.get_stable_addresses()) and peer not in addresses:
+            self._send_dismissal(peer)
         last_position = self.log.get_last_position()
         is_granted = request.last_position >= last_position
         if request.is_pre_vote:
@@ -258,12 +379,12 @@ class Replica:
             self._start_campaign(is_pre_vote=False)
         else:
             logger.info("Elected as the leader of term %d", self.log.term)
-            self.leader = self.address
+            self.leader, self._leader_contact_time = self.address, self._now
             self._campaign = None
             self._replicator = LogReplicator(
-                self.address, self.log, self._network, self._make_snapshot, self._now
+                self.address, self._incarnation, self.log, self._network, self._make_snapshot, self._now
             )
-            self._append_entry(LogEntry(self.log.term))
+            self._replicator.append_entry(self._now)
 
     # Follower
 
@@ -273,14 +394,10 @@ class Replica:
             self._send_append_reply(peer, False, 0)
             return
         self.leader, self._leader_contact_time = peer, self._now
+        self.mismatch = None
         self._campaign = None
         self._round_number = request.round_number
         self._postpone_election()
-        if self._has_abandoned_history(request):
-            logger.warning("Discarding a log that missed the restore of the leader of term %d", log.term)
-            self.is_voting, self._verified_index = False, 0
-            log.discard_history()
-            self._application.restore_state(log.snapshot.state)
         if request.snapshot is not None and request.snapshot.index > self.log.commit_index:
             log.install_snapshot(request.snapshot)
             self._application.restore_state(request.snapshot.state)
@@ -290,27 +407,19 @@ class Replica:
                 peer, False, log.last_index if previous_index > log.last_index else self.log.commit_index
             )
             return
+        self._verified_index = max(self._verified_index, previous_index + len(request.entries))
+        commit_index = min(request.commit_index, self._verified_index)
         for offset, entry in enumerate(request.entries):
             index = previous_index + 1 + offset
             if index > self.log.commit_index and log.get_term(index) != entry.term:
-                log.write_entries(index, request.entries[offset:])
+                log.write_entries(index, request.entries[offset:], commit_index)
                 break
-        self._verified_index = max(self._verified_index, previous_index + len(request.entries))
         if request.admitted_incarnation == self._incarnation and not self.is_voting:
             self._start_voting()
-        self._apply_entries(min(request.commit_index, self._verified_index))
+        self._apply_entries(commit_index)
         # New entries are acknowledged once durable. A heartbeat is answered at once, however slow the disk.
         if not request.entries or self._verified_index <= log.durable_index:
             self._acknowledge_entries(peer)
-
-    def _has_abandoned_history(self, request: AppendRequest) -> bool:
-        """Return whether the leader's terms up to commit_index contradict the term committed here."""
-        commit_term = self.log.get_term(self.log.commit_index) or 0
-        terms = [request.previous_term, *(entry.term for entry in request.entries)]
-        committed_count = max(0, self.log.commit_index + 1 - request.previous_index)
-        if 0 < committed_count <= len(terms):
-            return terms[committed_count - 1] != commit_term
-        return any(term > commit_term for term in terms[:committed_count])
 
     def _acknowledge_entries(self, leader: str) -> None:
         self._send_append_reply(leader, True, min(self._verified_index, self.log.durable_index))
@@ -350,18 +459,21 @@ class Replica:
             raise RuntimeError(f"replica {self.address} is not the leader of term {self.log.term}")
         return self._replicator
 
-    def _append_entry(self, entry: LogEntry) -> None:
-        self._get_replicator().append_entry(entry, self._now)
-
     def _advance_commit_index(self) -> None:
         commit_index = self._get_replicator().find_commit_index(self.is_voting)
         if commit_index <= self.log.commit_index:
             return
+        leaving_addresses = self.log.get_leaving_addresses()
         self._apply_entries(commit_index)
         configuration = self.log.configuration
         if self.log.configuration_index > self.log.commit_index:
             return
         if len(configuration) > 1:
-            self._append_entry(LogEntry(self.log.term, b"", configuration[1:]))
-        elif self.address not in configuration[0]:
+            self._get_replicator().append_entry(self._now, configuration=configuration[1:])
+            return
+        for address in leaving_addresses:
+            if address != self.address:
+                self._send_dismissal(address)
+        if self.address not in configuration[0]:
+            self.dismissal = Dismissal(self.log.term, self.log.configuration_index, None)
             self._step_down()

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Collection
 
 from reorder.consensus.log import Configuration, Log, LogEntry, LogSnapshot
-from reorder.consensus.messages import AppendReply, AppendRequest
+from reorder.consensus.messages import AppendReply, AppendRequest, HistoryMismatch
 from reorder.protocol.coordination import ReplicaStatus
 from reorder.protocol.network import Network
 
@@ -31,6 +31,8 @@ class _Follower:
         self.admission_index = 0
         """An entry that was created after this incarnation started, if it does not vote yet."""
         self.is_reachable = True
+        self.mismatch: str | None = None
+        """Why it has refused this leader's history."""
         self.reply_time = now
         self.append_deadline = now
 
@@ -39,9 +41,16 @@ class LogReplicator:
     """Exists for one term of leadership."""
 
     def __init__(
-        self, address: str, log: Log, network: Network, make_snapshot: Callable[[], LogSnapshot], now: float
+        self,
+        address: str,
+        incarnation: int,
+        log: Log,
+        network: Network,
+        make_snapshot: Callable[[], LogSnapshot],
+        now: float,
     ) -> None:
         self._address = address
+        self._incarnation = incarnation
         self._log = log
         self._network = network
         self._make_snapshot = make_snapshot
@@ -58,7 +67,12 @@ class LogReplicator:
             for address in self._log.get_addresses()
         ]
 
-    def append_entry(self, entry: LogEntry, now: float) -> None:
+    def get_mismatches(self) -> dict[str, str]:
+        """Return the reason by the address of each follower that has another history."""
+        return {address: item.mismatch for address, item in self._followers.items() if item.mismatch}
+
+    def append_entry(self, now: float, command: bytes = b"", configuration: Configuration = ()) -> None:
+        entry = LogEntry(self._log.term, command, configuration, self._incarnation)
         self._log.write_entries(self._log.last_index + 1, [entry])
         if entry.configuration:
             self._update_followers(now)
@@ -78,11 +92,17 @@ class LogReplicator:
         responders = [peer for peer in followers if now - followers[peer].reply_time < QUORUM_TIMEOUT]
         # A follower that has not answered yet counts as voting until QUORUM_TIMEOUT.
         voters = [peer for peer in responders if followers[peer].is_voting or not followers[peer].incarnation]
-        return has_quorum(self._log.configuration, [self._address, *responders], [self._address, *voters])
+        return self._has_quorum([self._address, *responders], [self._address, *voters])
 
     def handle_link_failure(self, peer: str) -> None:
         if follower := self._followers.get(peer):
             follower.is_reachable = False
+
+    def handle_mismatch(self, peer: str, message: HistoryMismatch, now: float) -> None:
+        if peer in self._followers and message.request_term == self._log.term:
+            follower = self._followers[peer] = _Follower(self._log.last_index + 1, now)
+            follower.mismatch, follower.is_reachable = message.reason, False
+            follower.append_deadline = now + APPEND_INTERVAL
 
     def handle_reply(self, peer: str, reply: AppendReply, now: float) -> None:
         log, follower = self._log, self._followers.get(peer)
@@ -92,7 +112,7 @@ class LogReplicator:
             follower.incarnation = reply.incarnation
             follower.match_index = follower.admission_index = 0
         follower.is_voting = reply.is_voting
-        follower.is_reachable = True
+        follower.is_reachable, follower.mismatch = True, None
         follower.reply_time = now
         if reply.is_accepted:
             follower.match_index = max(follower.match_index, reply.index)
@@ -101,7 +121,7 @@ class LogReplicator:
             follower.next_index = min(reply.index, log.last_index) + 1
         if not reply.is_voting and not follower.admission_index:
             follower.admission_index = log.last_index + 1
-            self.append_entry(LogEntry(log.term), now)
+            self.append_entry(now)
         elif follower.next_index <= log.last_index:
             self._send_append_request(peer, follower, now)
 
@@ -114,9 +134,17 @@ class LogReplicator:
             voters.append(self._address)
         for index in sorted(indices.values(), reverse=True):
             holders = [address for address in indices if indices[address] >= index]
-            if index >= self.first_index and has_quorum(self._log.configuration, holders, voters):
+            if index >= self.first_index and self._has_quorum(holders, voters):
                 return index
         return 0
+
+    def _has_quorum(self, supporters: list[str], voters: list[str]) -> bool:
+        """A replica of another history has promised nothing in this one, so a majority need not await it."""
+        configuration, mismatches = self._log.configuration, self.get_mismatches()
+        supporters = [address for address in supporters if address not in mismatches]
+        has_majority = has_quorum(configuration, supporters, supporters)
+        voters = [address for address in voters if address not in mismatches]
+        return has_majority and has_quorum(configuration, [*supporters, *mismatches], voters)
 
     def _update_followers(self, now: float) -> None:
         self._followers = {
@@ -149,5 +177,7 @@ class LogReplicator:
             snapshot,
             log.commit_index,
             follower.incarnation if is_admitted else 0,
+            log.get_author(previous_index),
+            log.history_id,
         )
         self._network.send(address, request)

@@ -10,6 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from typing import Any
 
+from msgspec.structs import replace
+
+from reorder.consensus.replica import REPLACEMENT_TIMEOUT
 from reorder.errors import ClusterError
 from reorder.protocol.cluster import Member
 from reorder.protocol.coordination import (
@@ -23,7 +26,6 @@ from reorder.protocol.coordination import (
     ShutdownRequest,
     StatusRequest,
 )
-from reorder.transport.address import parse_address
 from reorder.transport.credentials import ConnectionInfo
 from reorder.transport.endpoint import Endpoint
 
@@ -109,13 +111,15 @@ def _wait_for_drain(connection: ConnectionInfo, members: list[Member], timeout: 
 
 
 def replace_coordinator(
-    connection: ConnectionInfo, old_address: str, new_address: str, timeout: float = 60.0
+    connection: ConnectionInfo, old_address: str, new_address: str, timeout: float = REPLACEMENT_TIMEOUT
 ) -> ClusterStatus:
     """Replace a replica by one that runs at new_address without bootstrap, and wait until that one votes.
 
     Connected nodes and drivers learn the new address. A replica that keeps its address only needs a restart.
     """
-    parse_address(new_address)
+    # The old replica exits on its removal, and may be the only one that connection names.
+    addresses = list(dict.fromkeys([*connection.coordinators, new_address]))
+    connection = replace(connection, coordinators=addresses)
     _send_command(connection, ReplaceRequest(old_address, new_address), timeout)
 
     def describe_unmet_condition(status: ClusterStatus) -> str | None:
@@ -186,19 +190,19 @@ async def _poll_replicas(
     awaited_addresses: set[str] = set()
     failure_reason = f"none of coordinators={connection.coordinators} is reachable"
     has_leader_replied = False
-    disk_errors: dict[str, str | None] = {}
+    errors: dict[str, str | None] = {}
 
     def handle_reply(peer: str, reply: AdminReply) -> None:
         nonlocal failure_reason, has_leader_replied
         awaited_addresses.discard(peer)
         if isinstance(reply, NotLeader):
             addresses.update(reply.coordinators)
-            disk_errors[peer] = reply.disk_error
+            errors[peer] = reply.error
             if not has_leader_replied:
                 failure_reason = (
                     f"coordinators={connection.coordinators} have no leader, which needs a majority that has "
                     "caught up, or else every replica"
-                ) + "".join(f"; {address} {error}" for address, error in disk_errors.items() if error)
+                ) + "".join(f"; {address} {error}" for address, error in errors.items() if error)
         elif (reason := describe_unmet_condition(reply)) is not None:
             failure_reason, has_leader_replied = reason, True
         elif not result.done():

@@ -45,6 +45,10 @@ CoordinatorMessage = ConsensusMessage | ClientRequest | AdminRequest | Shutdown
 _command_decoder = msgpack.Decoder(RecordCommand)
 
 
+def _decode_state(state: bytes) -> Record:
+    return msgpack.decode(state, type=Record) if state else Record()
+
+
 class Coordinator:
     def __init__(
         self,
@@ -75,7 +79,7 @@ class Coordinator:
 
     @property
     def is_stopped(self) -> bool:
-        return self._running_time >= self._stop_time
+        return self._running_time >= self._stop_time or self.replica.dismissal is not None
 
     @property
     def is_shutdown_requested(self) -> bool:
@@ -119,7 +123,10 @@ class Coordinator:
         elif self.leader is None:
             if isinstance(message, FindLeader):
                 self._searching_clients[peer] = now
-            self._network.send(peer, NotLeader(self.replica.log.get_addresses(), self._disk.error))
+            error = self._disk.error
+            if error is None and self.replica.mismatch is not None:
+                error = f"refuses a replica, because {self.replica.mismatch}"
+            self._network.send(peer, NotLeader(self.replica.log.get_addresses(), error))
         elif isinstance(message, StatusRequest):
             self._network.send(peer, self.leader.get_status(now, self._get_cpu_time()))
         elif isinstance(message, DrainRequest):
@@ -141,7 +148,10 @@ class Coordinator:
         return msgpack.encode(self.record)
 
     def restore_state(self, state: bytes) -> None:
-        self.record = msgpack.decode(state, type=Record) if state else Record()
+        self.record = _decode_state(state)
+
+    def is_continued_by(self, state: bytes) -> bool:
+        return _decode_state(state).contains_position(self.record.get_position())
 
     def start_leadership(self) -> None:
         settings = self.record.resolve_settings(self._settings)
@@ -196,6 +206,9 @@ class Coordinator:
         self._stop_time = self._running_time + SHUTDOWN_DELAY
         self._shutdown_notice = Shutdown(has_no_receivers=self.record.needs_temporary_copies())
         peers = [address for address in self.replica.log.get_addresses() if address != self.replica.address]
+        peers += [
+            address for address in self.replica.log.get_leaving_addresses() if address != self.replica.address
+        ]
         # Followers tell their clients too, because the leader may be paused.
         peers += [member.address for member in self.record.members.values()]
         peers += self._searching_clients if self.leader is None else self.leader.get_clients()

@@ -199,34 +199,49 @@ class Leader:
                 requests_commit,
                 lease_deadline,
                 self._record.get_position(),
+                log.history_id,
             ),
         )
 
     def _send_probe(self, address: str) -> None:
         self._send_contact(address, is_probe=True)
 
-    def _handle_unknown_position(self, peer: str, position: HistoryPosition) -> None:
-        """Reject peer, once the commit of a new entry has proved that this leader was not just deposed."""
+    def _check_history(self, peer: str, heartbeat: Heartbeat) -> bool:
+        """Return whether all that peer has seen is in the history of this leader. Otherwise reject peer."""
         log, record = self._replica.log, self._record
+        positions = [] if heartbeat.position is None else [heartbeat.position]
+        if isinstance(heartbeat, NodeHeartbeat):
+            if heartbeat.history_id not in (None, log.history_id):
+                reason = (
+                    f"{peer} has history_id={heartbeat.history_id}, which is another history than "
+                    f"history_id={log.history_id} of the coordinators. Give it a directory from the same "
+                    "`reorder restore` as theirs, or an empty one"
+                )
+                self._reject_peer(peer, reason)
+                return False
+            positions += [HistoryPosition(token, 0, 0) for token in heartbeat.disk_tokens]
+        position = next((item for item in positions if not record.contains_position(item)), None)
+        if position is None:
+            return True
+        # The commit of a new entry proves that this leader was not just deposed.
         if position not in self._barrier_indices:
             self._barrier_indices[position] = self._append_barrier()
         elif log.commit_index >= self._barrier_indices[position]:
             reason = (
-                f"{peer} has seen epoch={position.epoch} and cut_number={position.cut_number} of another "
-                f"history than that of the coordinators, which are at epoch={record.epoch} and "
-                f"cut_number={record.catalog.cut_number}: they were restored from an old copy or "
-                "bootstrapped again. Start them from their newest directories, or see 'Stopping, backup and "
-                "restore' in docs/operations/deployment.md"
+                f"{peer} has seen another history than that of the coordinators, which are at "
+                f"epoch={record.epoch} and cut_number={record.catalog.cut_number} and have no "
+                f"position={position}: they were bootstrapped again, or a directory was replaced by an old "
+                "copy. Start them from their newest directories, or restore a backup with `reorder restore`"
             )
             self._reject_peer(peer, reason)
+        return False
 
     def _reject_peer(self, peer: str, reason: str) -> None:
         logger.warning("Rejected: %s", reason)
         self._network.send(peer, Rejected(reason))
 
     def _handle_heartbeat(self, peer: str, heartbeat: Heartbeat) -> None:
-        if heartbeat.position is not None and not self._record.contains_position(heartbeat.position):
-            self._handle_unknown_position(peer, heartbeat.position)
+        if not self._check_history(peer, heartbeat):
             return
         rejection = self._membership.handle_heartbeat(peer, heartbeat, self._replica.log.term, self._now)
         if rejection is not None:

@@ -20,8 +20,6 @@ from reorder.protocol.identifiers import Epoch
 
 MAX_DRAINED_COUNT = 2048
 """A drained node that the record has forgotten joins again."""
-MAX_EARLIER_TOKEN_COUNT = 64
-"""In a View. Token 0 is omitted, because every history has it."""
 
 
 class StartEpoch(Struct, tag=0, array_like=True):
@@ -246,7 +244,6 @@ class Record(Struct):
             self.dispatch_level,
             self.history_token,
             any(node_id not in indices for shard in self.shards for node_id in shard.former_holders),
-            tuple(filter(None, self.final_positions))[-MAX_EARLIER_TOKEN_COUNT:],
         )
 
     def _find_full_members(self) -> set[str]:

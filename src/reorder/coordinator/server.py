@@ -2,14 +2,22 @@
 
 import asyncio
 import gc
+import logging
 import random
 import signal
 import time
 from contextlib import closing, suppress
+from functools import partial
 
 from reorder.consensus.disk import FileDisk
 from reorder.consensus.encrypted_disk import EncryptedDisk, is_log_encrypted
-from reorder.coordinator.config import REPLICATED_MARKER_CONTENT, SHUTDOWN_MARKER_NAME, CoordinatorConfig
+from reorder.coordinator.config import (
+    REMOVED_MARKER_NAME,
+    REPLICATED_MARKER_CONTENT,
+    RESTORED_MARKER_NAME,
+    SHUTDOWN_MARKER_NAME,
+    CoordinatorConfig,
+)
 from reorder.coordinator.coordinator import TICK_INTERVAL, Coordinator, CoordinatorMessage
 from reorder.coordinator.credential_removal import clean_log_value
 from reorder.durability import make_directory_check
@@ -21,9 +29,11 @@ from reorder.transport.runtime import run_server
 
 __all__ = ["CoordinatorConfig", "run_coordinator"]
 
+logger = logging.getLogger(__name__)
+
 
 def run_coordinator(config: CoordinatorConfig) -> None:
-    """Serve until SIGTERM, SIGINT, SIGHUP or a shutdown request."""
+    """Serve until SIGTERM, SIGINT, SIGHUP, a shutdown request or the replacement of this replica."""
     gc.freeze()
     run_server(_serve(config))
 
@@ -32,8 +42,9 @@ async def _serve(config: CoordinatorConfig) -> None:
     loop = asyncio.get_running_loop()
     check_directory = make_directory_check(config.data_directory)
     marker_path = config.data_directory / SHUTDOWN_MARKER_NAME
-    with suppress(OSError):
-        marker_path.unlink()
+    for name in (SHUTDOWN_MARKER_NAME, REMOVED_MARKER_NAME):
+        with suppress(OSError):
+            (config.data_directory / name).unlink()
     stop_signal = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
         loop.add_signal_handler(signal_number, stop_signal.set)
@@ -74,19 +85,29 @@ async def _serve(config: CoordinatorConfig) -> None:
         with suppress(OSError):  # The stamp has been read, and is written again when the replica votes.
             marker_path.parent.mkdir(mode=0o700)
         log = coordinator.replica.log
-        if log.last_index > 1:  # A bootstrap creates index 1.
-            # Also with a valid stamp, because a copy of this log may have run since.
-            coordinator.replica.min_campaign_term = time.time_ns() // 1_000_000
-            if config.trust_disk:
-                # The next start finds a valid stamp, even if no election precedes it.
-                log.set_vote(max(log.term + 1, coordinator.replica.min_campaign_term), 0)
-                log.mark_current()
+        if (restored_path := config.data_directory / RESTORED_MARKER_NAME).exists():
+            log.set_history_id(restored_path.read_text())
+            log.call_when_durable(partial(restored_path.unlink, missing_ok=True))
+        if config.trust_disk and log.last_index > 1:  # A bootstrap creates index 1.
+            log.set_vote(log.term + 1, 0)
+            log.mark_current()  # The next start finds a valid stamp, even if no election precedes it.
         host, port = parse_address(config.address)
         await endpoint.listen(config.bind_host or host, port, host)
         while not (stop_signal.is_set() or coordinator.is_stopped):
             coordinator.handle_tick(time.monotonic())
             await asyncio.sleep(TICK_INTERVAL)
-    if coordinator.is_shutdown_requested:
+    if (dismissal := coordinator.replica.dismissal) is not None:
+        if dismissal.mismatch is not None:
+            raise ClusterError(
+                f"{dismissal.mismatch}. The other coordinators continue their history, and the log in "
+                f"data_directory={config.data_directory} is kept. To join them, move that directory away and "
+                "start this coordinator again"
+            )
+        logger.info("Exiting, because another coordinator has replaced address=%s", config.address)
+        with suppress(OSError):
+            check_directory()
+            (config.data_directory / REMOVED_MARKER_NAME).touch(0o600)
+    elif coordinator.is_shutdown_requested:
         with suppress(OSError):
             check_directory()
             marker_path.touch(0o600)

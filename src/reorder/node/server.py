@@ -30,7 +30,7 @@ from reorder.node.stopping import (
 from reorder.node.transfer_pool import TransferPool
 from reorder.protocol.bulk import Upload
 from reorder.protocol.cluster import Member, Rejected, Shutdown, get_software_versions
-from reorder.protocol.coordination import EncodedView, LeaderContact
+from reorder.protocol.coordination import EncodedView, LeaderContact, StopResult, StopSubscription
 from reorder.protocol.link import DRAIN_TIMEOUT, LinkMessage
 from reorder.protocol.messages import DataMessage
 from reorder.storage.store import BlockStore
@@ -53,6 +53,7 @@ class NodeServer:
         self._config = config
         self._loop = asyncio.get_running_loop()
         self._stopped = asyncio.Event()
+        self._stop_subscribers: set[str] = set()
         self._is_advance_scheduled = False
         self._is_busy_tick_scheduled = False
         self._seconds_without_leader = self._last_contact_time = 0.0
@@ -74,7 +75,7 @@ class NodeServer:
         )
         self._endpoint = Endpoint(
             config.connection.credentials,
-            DataMessage | Upload | SchedulingMessage | LinkMessage | LogRequest,
+            DataMessage | Upload | SchedulingMessage | LinkMessage | LogRequest | StopSubscription,
             self._handle_message,
             self._handle_link_failure,
             on_bytes_sent=lambda peer, byte_count: self._machine.traffic.add_bytes(peer, byte_count),
@@ -118,7 +119,9 @@ class NodeServer:
             self._store,
             self._pool,
         )
-        self._machine.link.position = self._initial_position
+        link = self._machine.link
+        link.position = self._initial_position
+        link.history_id, link.disk_tokens = self._disk_identity.history_id, self._disk_identity.tokens
         for signal_number in DRAIN_SIGNALS:
             self._loop.add_signal_handler(signal_number, self._request_drain)
         gc.freeze()
@@ -127,15 +130,24 @@ class NodeServer:
         await self._stopped.wait()
         # The loop restores the default action when it closes, which would replace the exit code.
         signal.pthread_sigmask(signal.SIG_BLOCK, DRAIN_SIGNALS)
-        self._endpoint.close()
+        if not self._stop_subscribers:
+            self._endpoint.close()
         self._pool.close()
         self._transfer_pool.close()
         try:
             await self._save_blocks()
+        except ClusterError as error:
+            self._send_stop_result(str(error))
+            raise
+        else:
+            self._send_stop_result(None)
         finally:
             self._store.close()
-            if self._machine.view is not None:
-                self._disk_identity.write_manifest()
+
+    def _send_stop_result(self, error: str | None) -> None:
+        for peer in self._stop_subscribers:
+            self._endpoint.send(peer, StopResult(error))
+        self._endpoint.close()
 
     def _request_drain(self) -> None:
         self._machine.link.request_drain()
@@ -192,11 +204,17 @@ class NodeServer:
         if type(message) is LogRequest:
             self._endpoint.send(peer, read_log_tail(self._config.data_directory, message.line_count))
             return
-        view = self._machine.view
+        if type(message) is StopSubscription:
+            self._stop_subscribers.add(peer)
+            self._endpoint.send(peer, message)
+            return
+        if self._stopped.is_set():
+            return
+        view, link = self._machine.view, self._machine.link
         self._machine.handle_message(peer, message, time.monotonic())
         if type(message) in (LeaderContact, EncodedView) and self._machine.view is not None:
-            self._disk_identity.earlier_tokens = self._machine.view.earlier_history_tokens
-            self._disk_identity.record_position(self._machine.link.position, self._store)
+            if link.position is not None and link.history_id is not None:
+                self._disk_identity.record_position(link.position, link.history_id, self._store)
             self._pool.set_lease(self._machine.view.epoch, self._machine.link.lease_deadline)
         if view is not None and self._machine.view is not None and self._machine.view is not view:
             for address in view.get_departed_peers(self._machine.view, self._endpoint.name):
@@ -207,7 +225,9 @@ class NodeServer:
         self._schedule_advance()
 
     def _handle_link_failure(self, peer: str) -> None:
-        self._machine.handle_link_failure(peer, time.monotonic())
+        self._stop_subscribers.discard(peer)
+        if not self._stopped.is_set():
+            self._machine.handle_link_failure(peer, time.monotonic())
 
     def _handle_result(self, slot: int, result: TaskResult) -> None:
         self._machine.handle_executor_event(TaskFinished(slot, result, time.monotonic()))

@@ -147,8 +147,6 @@ class View(Struct, tag=True, array_like=True):
     """See HistoryPosition."""
     has_absent_holders: bool = False
     """A node that is not a member may have committed blocks which the holders have not yet copied."""
-    earlier_history_tokens: tuple[int, ...] = ()
-    """The latest values of history_token before the present one, oldest first."""
 
     @property
     def has_detached_silent_driver(self) -> bool:

@@ -23,6 +23,8 @@ HEARTBEAT_INTERVAL = 0.5
 """Seconds between the heartbeats of a node or driver."""
 MAX_COMPRESSED_VIEW_BYTES = 4 << 20
 """A larger view is mostly compressed bindings. Compressing it again would outlast an election timeout."""
+ORIGINAL_HISTORY_ID = "original"
+"""The history id of a cluster until `reorder restore` assigns one, and of the releases up to 0.4."""
 
 
 class DriverIdentity(Struct, frozen=True, array_like=True):
@@ -54,11 +56,13 @@ class LeaderContact(ControlMessage):
     lease_deadline: float = -inf
     """On the receiver's clock. Until then, this member may run tasks with external effects."""
     position: HistoryPosition | None = None
+    history_id: str = ORIGINAL_HISTORY_ID
 
 
 class NotLeader(ControlMessage):
     coordinators: tuple[str, ...]
-    disk_error: str | None = None
+    error: str | None = None
+    """Why the sender cannot vote, or refuses another replica."""
 
 
 class CheckPeer(ControlMessage):
@@ -111,6 +115,10 @@ class NodeHeartbeat(Heartbeat):
     lacks_only_lost_blocks: bool = False
     """No member has the blocks that keep the node's other shards from being repaired."""
     disk_error: str | None = None
+    history_id: str | None = None
+    """That of the node's blocks, or None if any history may take the node."""
+    disk_tokens: tuple[int, ...] = ()
+    """The history tokens whose segments the node's directory may have."""
 
 
 class DriverHeartbeat(Heartbeat):
@@ -242,6 +250,15 @@ class DrainRequest(ControlMessage):
 
     node_ids: list[str]
     is_cancellation: bool = False
+
+
+class StopSubscription(ControlMessage):
+    """To a node, which returns it at once, and sends StopResult before it exits."""
+
+
+class StopResult(ControlMessage):
+    error: str | None
+    """None if the node has written all of its committed blocks."""
 
 
 class RequestDone(ControlMessage):

@@ -87,6 +87,10 @@ class CoordinatorLink:
         """Until this time, the node may run tasks with external effects."""
         self.position: HistoryPosition | None = None
         """A node starts with that of its disk. The leader rejects a process from another history."""
+        self.history_id: str | None = None
+        """A node starts with that of its disk, or else takes that of its first leader."""
+        self.disk_tokens: tuple[int, ...] = ()
+        """See NodeHeartbeat."""
         self._effect_deadline = self._writer_deadline = -inf
         self._coordinators = tuple(coordinators)
         self._known_coordinators = set(coordinators)
@@ -274,6 +278,7 @@ class CoordinatorLink:
         self.last_contact_time = self._now
         self.is_commit_requested = message.requests_commit
         self.lease_deadline = max(self.lease_deadline, message.lease_deadline)
+        self.history_id = self.history_id or message.history_id
         old, new = self.position, message.position
         if (
             old
@@ -387,6 +392,8 @@ class CoordinatorLink:
                 self._is_draining,
                 self._lacks_only_lost_blocks,
                 self._disk_error,
+                self.history_id,
+                self.disk_tokens,
             )
         self._network.send(self._leader, heartbeat)
 
