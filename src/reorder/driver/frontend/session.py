@@ -327,6 +327,8 @@ class Session(FrontEnd):
             if (key := old_key.removeprefix(SNAPSHOT_PREFIX)).startswith(PUBLISHED_PREFIX):
                 key, owner = publication.make_snapshot_key(self, key), self.registers.published
                 register = owner.get(key) or Register(self, key, None)
+            elif key.startswith(FORWARDED_PREFIX):
+                continue
             else:
                 register, owner = create_register(self), self.registers.orphans
             keys.add(register.key)
