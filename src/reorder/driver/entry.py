@@ -188,10 +188,6 @@ class Entry(Struct, eq=False):
     complete_time: float = 0.0
 
     @property
-    def return_time(self) -> bool:
-        return self.has_returned
-
-    @property
     def runs_alone(self) -> bool:
         return self.side_effects or self.stages_files
 

@@ -212,8 +212,6 @@ class Dispatch(Command):
     """By stage and block. The outputs have had their keys before, and get them only with this digest."""
     resumed_ids: dict[int, list[VersionId]] = field(default_factory=dict)
     """By stage: the outputs of a dispatch in an earlier epoch. Their finished blocks move to the new ids."""
-    send_time: float = 0.0
-    """The driver's wall clock when it sent this command."""
 
 
 class DefinePayloads(Command):

@@ -24,7 +24,7 @@ from reorder.user_code.deferral import are_modules_deferred, is_file_operation, 
 from reorder.user_code.package_scope import STATELESS_PACKAGES, is_inspected_module
 from reorder.user_code.purity import is_self_contained, is_stateless
 from reorder.user_code.random_streams import is_global_generator
-from reorder.user_code.untracked_access import OPENING_NAMES, UPDATE_MODES, has_untracked_file_access
+from reorder.user_code.untracked_access import OPENING_NAMES, has_untracked_file_access
 from reorder.user_code.user_modules import (
     ENVIRONMENT_NAMES,
     PACKAGE_DIRECTORY,
@@ -190,7 +190,6 @@ class Classifier:
         self._hasher = xxh3_64()
         self._paths: dict[str, None] = {}
         self._identifiers: dict[str, None] = {}
-        self._file_modes: set[str] = set()
         self._module_names: dict[str, None] = {}
         """The installed modules that the code holds as objects."""
         self._defining_module_names: set[str] = set()
@@ -206,8 +205,6 @@ class Classifier:
                 self._paths[text] = None
         elif text.isidentifier() and text.isascii():
             self._identifiers[text] = None
-        elif text in UPDATE_MODES:
-            self._file_modes.add(text)
 
     def list_strings(self) -> list[str]:
         """Return the strings of the pickle that could be names."""
@@ -331,7 +328,7 @@ class Classifier:
             can_change_process=bool(sources) or not is_self_contained(function),
             has_untracked_file_access=has_untracked_file_access(
                 set(map(get_package_name, library_modules)),
-                self.names | self._defined_names | self._file_modes,
+                self.names | self._defined_names,
             ),
         )
 

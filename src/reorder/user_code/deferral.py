@@ -32,7 +32,7 @@ _FILE_OPERATION = re.compile(
     r"""open|load|File|file|^(im|mm)?read|^save|^dump|^fetch_|exists|glob$|dirs?$|^l?stat(vfs)?$|walk$
     |^(access|attrgetter|chdir|DataSource|datasets|fromregex|genfromtxt|io|methodcaller|modules|system)$
     |^(is_?(link|mount|symlink)|get([acm]time|size|xattr)|realpath|resolve|copy_into|ctypes(lib)?)$
-    |^(exec|fork|(posix_)?spawn)
+    |^(exec|fork|(posix_)?spawn)|memmap
     |^to_(csv|excel|feather|hdf|html|json|latex|markdown|netcdf|orc|parquet|pickle|sql|stata|xml|zarr)$""",
     re.VERBOSE,
 )

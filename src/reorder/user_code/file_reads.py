@@ -248,6 +248,8 @@ class FileReadDetector:
         if event in _WRITE_EVENTS or (event == "open" and arguments[2] & (os.O_ACCMODE | os.O_CREAT)):
             paths = arguments[: 1 if event == "open" else 2]
             accesses.written_paths.update(filter(None, map(_make_absolute_path, paths)))
+            if event == "open" and arguments[2] & (os.O_ACCMODE | os.O_TRUNC | os.O_EXCL) == os.O_RDWR:
+                self._record_read(accesses, arguments[0], is_status=False)
         elif event in _LISTING_EVENTS:
             self._record_read(accesses, os.curdir if arguments[0] is None else arguments[0], is_status=False)
         elif (event, arguments[0]) != ("sqlite3.connect", ":memory:"):

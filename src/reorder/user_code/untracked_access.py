@@ -1,10 +1,9 @@
-"""Decides whether a function can use files in ways that an executor cannot attribute to a path and a time.
+"""Decides whether a function can use files in ways that an executor cannot see.
 
 Such a function runs only at its line: it is not predicted, deferred or adopted by a retry.
 """
 
 import os
-import re
 import sys
 from collections.abc import Collection, Set
 from contextlib import suppress
@@ -19,13 +18,7 @@ OPENING_NAMES = frozenset(
     for verb in ("load", "open")
     for noun in ("dataarray", "dataset", "datatree", "groups", "mfdataset")
 )
-UPDATE_MODES = frozenset(["r+", "r+b", "rb+", "a+", "a+b", "ab+"])
-"""A change of a file that a task both reads and writes could be the launch's own."""
 _UNTRACKED_NAMES = OPENING_NAMES.union(["HDFStore", "read_feather", "read_hdf", "read_orc", "read_parquet"])
-_UPDATING_NAMES = frozenset(["O_RDWR", "memmap", "open_memmap"])
-_LISTING_NAMES = frozenset(["glob", "iglob", "iterdir", "listdir", "rglob", "scandir"])
-"""A new entry of a directory could be the launch's own."""
-_OPENING_FUNCTION = re.compile("open|load|File")
 _TRACKED_PACKAGES = frozenset(
     [
         "bottleneck",
@@ -49,12 +42,8 @@ _COMPILED_READERS = frozenset(
 
 
 def has_untracked_file_access(packages: Set[str], names: Collection[str]) -> bool:
-    """packages are those that the function names, and names are its globals, attributes and file modes."""
-    if not packages.isdisjoint(["ctypes", "h5netcdf"]) or not _UPDATING_NAMES.isdisjoint(names):
-        return True
-    if not _LISTING_NAMES.isdisjoint(names) or ("walk" in names and "os" in names):
-        return True
-    if not UPDATE_MODES.isdisjoint(names) and any(map(_OPENING_FUNCTION.search, names)):
+    """packages are those that the function names, and names are its globals and attributes."""
+    if not packages.isdisjoint(["ctypes", "h5netcdf"]):
         return True
     if packages - sys.stdlib_module_names and not _UNTRACKED_NAMES.isdisjoint(names):
         return True

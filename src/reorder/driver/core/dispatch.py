@@ -1,6 +1,5 @@
 """The root of the retire tree: sends commands to the nodes that need them."""
 
-import time
 from collections.abc import Iterable
 
 from reorder.driver.core.uploads import iterate_uploads
@@ -102,12 +101,11 @@ class Dispatcher:
                 list(payloads),
                 entry.runs_alone,
                 entry.origin is None,
-                entry.return_time,
+                entry.has_returned,
                 entry.runs_to_end,
                 can_reuse=entry.can_reuse,
                 expected_digests=entry.expected_digests,
                 resumed_ids=resumed_ids,
-                send_time=time.time(),
             )
         )
         self.tree.launches.finish_command(entry.sequence)
