@@ -6,7 +6,7 @@ import logging
 import os
 from collections.abc import Callable
 from contextlib import ExitStack
-from functools import reduce
+from functools import cached_property, reduce
 from pathlib import Path
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Self
@@ -17,6 +17,7 @@ from reorder.array.core.array import Array
 from reorder.array.core.lowering import make_literal
 from reorder.array.core.reading import evaluate_on_driver
 from reorder.array.core.views import ComponentView, ReshapeView, StridedView, apply_view
+from reorder.dashboard.history import SessionHistory
 from reorder.deploy.batch.client_checks import JobMonitor, check_durable_storage, wait_for_batch_nodes
 from reorder.deploy.local import LocalCluster
 from reorder.driver.backend import ThreadBackend
@@ -45,6 +46,8 @@ from reorder.transport.credentials import read_connection_file
 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
+
+    from reorder.dashboard.service import Dashboard
 
 _CHANGEABLE_SETTINGS = ("mode", "max_gather_bytes", "progress_bar", "short_tracebacks")
 _logger = logging.getLogger(__name__)
@@ -111,6 +114,8 @@ class Client:
             resources.callback(self.session.close)
             job_monitor = JobMonitor(self.address, self._connection, self.session.channel)
             self.session.waiter.check_cluster = job_monitor.check_jobs
+            self._history = SessionHistory()
+            backend.post_call(self._history.attach_to_core, backend.core)
             activate_session(self.session)
             if settings.runahead:
                 self.session.runahead = RunaheadController(self.session)
@@ -202,6 +207,23 @@ class Client:
     def list_arrays(self) -> list[ArrayRecord]:
         """Return a record for each live array, largest first. This is not a sync point."""
         return list_arrays(self.session.registers, self.session.faults)
+
+    @cached_property
+    def _dashboard(self) -> "Dashboard":
+        # Imported here so that a client that never opens it does not import an HTTP server.
+        service = importlib.import_module("reorder.dashboard.service")
+        dashboard: Dashboard = service.Dashboard(self.session, self._history, self._connection)
+        self._resources.callback(dashboard.close)
+        return dashboard
+
+    @property
+    def dashboard_link(self) -> str:
+        """The URL of the live dashboard, with its token. The first access starts the server."""
+        return self._dashboard.get_link()
+
+    def write_report(self, path: str | os.PathLike[str]) -> None:
+        """Write what the dashboard shows now to one self-contained HTML file. This is not a sync point."""
+        self._dashboard.write_report(Path(path).expanduser())
 
     def plot_timeline(self, last: int = 60) -> "Figure":
         """Sync, and draw the last launches from dispatch to completion to commit or squash."""
@@ -300,7 +322,7 @@ class Client:
         return f"<reorder.Client mode={self.mode!r} {state}>"
 
     def _repr_html_(self) -> str:
-        return render_session(self.session, self.address)
+        return render_session(self.session, self.address, lambda: self.dashboard_link)
 
 
 def connect(address: str | os.PathLike[str] | None = None, mode: Mode = "precise", **options: Any) -> Client:

@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from typing import Literal
 
+from reorder.transport.address import parse_address
+
 Mode = Literal["precise", "deferred"]
 
 
@@ -25,6 +27,8 @@ class Settings:
     """Show progress during a long wait, in a notebook or on a terminal."""
     short_tracebacks: bool = True
     """Display an uncaught error without the frames of the runtime."""
+    dashboard_address: str | None = None
+    """The host:port on which the dashboard listens. None means a free port on the loopback interface."""
     fan_out: int = 32
     """Children per process in the retire tree."""
     min_block_elements: int = 1 << 17
@@ -34,11 +38,13 @@ class Settings:
     def __post_init__(self) -> None:
         if self.mode not in ("precise", "deferred"):
             raise ValueError(f"mode={self.mode!r} must be 'precise' or 'deferred'")
+        if self.dashboard_address is not None:
+            parse_address(str(self.dashboard_address))
         minimums = {"commit_interval": 0, "recovery_timeout": 0, "data_loss_timeout": 0, "fan_out": 2}
         for name, value in vars(self).items():
             minimum = minimums.get(name, 1)
             if (
-                name not in ("mode", "runahead", "progress_bar", "short_tracebacks")
+                name not in ("mode", "runahead", "progress_bar", "short_tracebacks", "dashboard_address")
                 and value is not None
                 and not value >= minimum
             ):

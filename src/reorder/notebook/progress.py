@@ -11,6 +11,7 @@ from reorder.confinement.interpreter import get_ipython_shell
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.entry import Entry, EntryState
 from reorder.driver.frontend.session import Session
+from reorder.notebook.progress_counts import format_line, get_program_line, measure_progress
 
 DELAY_SECONDS = 1.5
 _BAR_FORMAT = "{percentage:3.0f}%|{bar:20}| "
@@ -89,9 +90,10 @@ class ProgressBar:
         pending = [entry for entry in self._entries if entry.state < EntryState.COMPLETE]
         if not pending or (origin := pending[0].origin) is None:
             return f"{clock} {'transferring data' if core.committer.is_idle else 'committing'}"
-        total = sum(entry.load.tasks for entry in self._entries)
-        finished = total - sum(max(0, entry.load.tasks - entry.summary.tile_count) for entry in pending)
+        unit = measure_progress(pending[0]).unit
+        entries = [item for item in map(measure_progress, self._entries) if item.unit == unit]
+        finished, total = sum(item.finished for item in entries), sum(item.total for item in entries)
         failed = sum(len(entry.tile_faults) for entry in pending) or int(core.window.fault is not None)
         bar = tqdm.format_meter(finished, max(total, 1), waited_seconds, bar_format=_BAR_FORMAT)
-        counts = f"{finished:,}/{total:,} tasks" + (f", {failed:,} failed" if failed else "")
-        return f"{bar}{counts} {clock} {origin.operation} at {origin.label}"
+        counts = f"{finished:,}/{total:,} {unit}" + (f", {failed:,} failed" if failed else "")
+        return f"{bar}{counts} {clock} {origin.operation} at {format_line(get_program_line(origin))}"

@@ -1,5 +1,8 @@
 """HTML representations of an array and of a session. They use metadata only, and are not sync points."""
 
+from collections.abc import Callable
+from html import escape
+
 from reorder.array.core.array import Array
 from reorder.array.core.dispatch import implements
 from reorder.driver.frontend.session import Session
@@ -51,7 +54,15 @@ def _render_strip(chunks: Chunks, length: int) -> Markup:
     )
 
 
-def render_session(session: Session, address: str) -> str:
+def _render_dashboard_link(get_link: Callable[[], str]) -> str:
+    try:
+        link = escape(get_link())
+    except OSError as error:
+        return str(error)
+    return Markup(f'<a href="{link}" target="_blank" rel="noreferrer">{link}</a>')
+
+
+def render_session(session: Session, address: str, get_dashboard_link: Callable[[], str]) -> str:
     statistics, view = session.get_statistics(), session.channel.view
     cluster: dict[str, object] = {"Mode": session.mode, "Address": address}
     if session.is_closed or session.channel.fatal_error is not None or view is None:
@@ -62,6 +73,7 @@ def render_session(session: Session, address: str) -> str:
             "Executors": f"{sum(member.executor_count for member in view.members):,}",
             "Memory for arrays": format_bytes(sum(member.memory_bytes for member in view.members)),
             "Copies": view.replica_count,
+            "Dashboard": _render_dashboard_link(get_dashboard_link),
         }
     activity = {
         "Launches committed": f"{statistics['launches_committed']:,}",

@@ -193,7 +193,9 @@ class RetireTree:
 
         idle_seconds is the time for which executors were idle while the node received their inputs.
         """
-        stage_times, times = None, self._unreported_times + summary.times
+        stage_times, times = None, self._unreported_times
+        if seconds:  # Otherwise summary is that of a run in an earlier epoch.
+            times += summary.times
         if idle_seconds:
             times += PhaseTimes(transfer=idle_seconds)
         if times.total >= MIN_REPORTED_SECONDS:

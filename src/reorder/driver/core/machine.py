@@ -72,8 +72,8 @@ class DriverCore:
         self.effect_barrier = EffectBarrier(self.link)
         self.statistics: Counter[str] = Counter()
         self.timeline: deque[TimelineEvent] = deque(maxlen=10_000)
-        self.on_entry_end: Callable[[Entry, TimelineEvent], None] = lambda entry, event: None
-        self.on_view: Callable[[View], None] = lambda view: None
+        self.on_event: Callable[[Entry | Failure | View], None] = lambda event: None
+        """Called with each entry that retires or is squashed, and before a failure or view takes effect."""
         self.versions = VersionTable()
         fusion = FusionPolicy(is_enabled=settings.commit_interval > 0)
         self.cached_versions = CachedVersions(self.versions, self.statistics)
@@ -214,7 +214,7 @@ class DriverCore:
         has_same_members = self.view is not None and set(self.view.members) == set(view.members)
         is_failure = not is_growth and (is_consecutive or not has_same_members)
         self.view = view
-        self.on_view(view)
+        self.on_event(view)
         if self.is_attached:
             has_progress = self.window.has_new_results
             if has_progress:
@@ -392,6 +392,7 @@ class DriverCore:
         )
 
     def _retire_entry(self, entry: Entry) -> None:
+        self.on_event(entry)
         entry.state = EntryState.RETIRED
         self.committer.retire_entry(entry, self._now)
         self.observations.retire_entry(entry)
@@ -558,6 +559,7 @@ class DriverCore:
     def _fail(self, failure: Failure, retired_entries: list[Entry]) -> None:
         self._requests.discard_requests()
         self.recovery.handle_rollback()
+        self.on_event(failure)
         self.failure = failure
         if failure.entry is not None:
             failure.has_printed = failure.entry.position <= self.observations.printed_position
@@ -586,6 +588,7 @@ class DriverCore:
     # History
 
     def _record_squash(self, entry: Entry) -> None:
+        self.on_event(entry)
         self.effect_barrier.handle_squash(entry)
         self.statistics["launches_squashed" if entry.origin else "predictions_squashed"] += (
             entry.load.launches
@@ -600,4 +603,3 @@ class DriverCore:
                     entry.origin, entry.load.launches, entry.load.tasks, *times, outcome, entry.summary
                 )
             )
-            self.on_entry_end(entry, self.timeline[-1])

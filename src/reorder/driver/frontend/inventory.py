@@ -17,7 +17,7 @@ from reorder.driver.launch import PART_SEPARATOR
 MAX_SEARCHED_ITEMS = 10_000
 """Per list, tuple or dict."""
 DESCRIBED_ARRAY_COUNT = 5
-_OUTPUT_ALIAS = re.compile(r"_{1,3}|_\d+|_oh")
+OUTPUT_ALIAS = re.compile(r"_{1,3}|_\d+|_oh")
 """IPython's other names for Out and its items."""
 
 
@@ -92,7 +92,7 @@ def _iterate_variables() -> Iterator[tuple[str, Any]]:
         frame = frame.f_back
     for namespace in namespaces.values():
         for name, value in list(namespace.items()):
-            if shell is not None and _OUTPUT_ALIAS.fullmatch(str(name)):
+            if shell is not None and OUTPUT_ALIAS.fullmatch(str(name)):
                 continue
             if type(value) in (list, tuple, dict):
                 items = value.items() if type(value) is dict else enumerate(value)

@@ -148,7 +148,8 @@ class TaskTable:
         if split.output_bytes > MAX_KEPT_OUTPUT_BYTES and split.task.check is None:
             for data in split.result.take_sent_results():
                 self.reporter.report_output(split.task, RESULT_CHANNEL, data)
-        task.launch.context.tree.record_summary(task.key, TaskSummary(), tile_count, task.seconds)
+        summary, tree = TaskSummary(times=result.summary.times), task.launch.context.tree
+        tree.record_summary(task.key, summary, tile_count, task.seconds, 0, task.stage.per_tile)
         task.seconds = 0.0
         return tile_count
 
@@ -211,7 +212,15 @@ class TaskTable:
         for channel, text in outputs:
             self.reporter.report_output(task, channel, text)
         tile_count = task.tile_count - task.reported_count
-        tree.record_summary(task.key, summary, tile_count, task.seconds, task.reused_count)
+        tree.record_summary(
+            task.key,
+            summary,
+            tile_count,
+            task.seconds,
+            task.reused_count,
+            task.stage.per_tile,
+            task.idle_seconds,
+        )
         self.end_task(task)
 
     # Failure and cancellation

@@ -1,0 +1,246 @@
+"""The JSON document that the page draws. Every list and string in it has a maximum length."""
+
+import linecache
+import os
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from heapq import nlargest
+from itertools import groupby
+from typing import Any
+
+from msgspec.structs import astuple
+
+from reorder.dashboard.history import get_stage_origin
+from reorder.dashboard.snapshot import Snapshot
+from reorder.driver.call_site import get_source_name
+from reorder.driver.entry import Entry, EntryState
+from reorder.driver.frontend.faults import Fault, describe_region
+from reorder.driver.launch import PART_SEPARATOR, PUBLISHED_PREFIX, Origin, Value
+from reorder.notebook.progress_counts import SourceLine, get_program_line, measure_progress
+from reorder.protocol.cluster import Member
+from reorder.protocol.coordination import ClusterStatus
+
+MAX_WINDOW_ROWS = 12
+MAX_LINE_ROWS = 40
+MAX_VARIABLE_ROWS = 15
+MAX_FAULT_ROWS = 20
+MAX_NODE_ROWS = 2048
+MAX_TEXT_LENGTH = 300
+MAX_TRACEBACK_LENGTH = 3000
+
+Row = dict[str, Any]
+
+
+def build_summary(
+    snapshot: Snapshot,
+    status: ClusterStatus | None,
+    faults: Sequence[Fault],
+    variable_names: Mapping[str, list[str]],
+) -> Row:
+    """Times are seconds since the client connected. status is None if no coordinator has answered."""
+    elapsed_seconds = snapshot.time - snapshot.profile.start_time
+    return {
+        "time": time.time(),
+        "elapsed_seconds": elapsed_seconds,
+        "state": _truncate(snapshot.state),
+        "launch_count": snapshot.statistics.get("launches_retired", 0),
+        "prediction_count": snapshot.prediction_count,
+        "stored_bytes": snapshot.stored_bytes,
+        "read_bytes": snapshot.statistics.get("bytes_read", 0),
+        "repairing_shard_count": status.repairing_shard_count if status else 0,
+        "window": _limit_rows(_summarize_window(snapshot), MAX_WINDOW_ROWS),
+        "lines": _summarize_lines(snapshot),
+        "variables": _summarize_variables(snapshot.values, variable_names),
+        "nodes": _summarize_nodes(snapshot.view.members, status),
+        "faults": _summarize_faults(snapshot, faults),
+        "events": _summarize_epochs(snapshot, status),
+    }
+
+
+def _truncate(text: str, length: int = MAX_TEXT_LENGTH) -> str:
+    return text if len(text) <= length else text[: length - 1] + "…"
+
+
+def _limit_rows(rows: list[Row], count: int) -> Row:
+    return {"rows": rows[:count], "count": len(rows)}
+
+
+def _describe_line(line: SourceLine) -> Row:
+    name = get_source_name(line[0])
+    return {
+        "label": _truncate(f"{os.path.basename(name)}:{line[1]}"),
+        "path": _truncate(f"{name}:{line[1]}"),
+        "source": _truncate(linecache.getline(*line).strip()),
+    }
+
+
+def _get_current_origin(entry: Entry) -> Origin:
+    """Return the youngest launch of a batch for which the nodes have reported a task."""
+    return get_stage_origin(entry, max(entry.summary.stage_times or [0]))
+
+
+def _summarize_window(snapshot: Snapshot) -> list[Row]:
+    """Return a row for each run of launches from one line, from the oldest unfinished one on."""
+    entries = snapshot.window_entries
+    finished = [entry for entry in entries if entry.state >= EntryState.COMPLETE]
+    head_time = max([snapshot.last_complete_time, *(entry.complete_time for entry in finished)])
+    pending = [entry for entry in entries if entry.state < EntryState.COMPLETE]
+    rows: list[Row] = []
+    for line, group in groupby(pending, lambda entry: get_program_line(_get_current_origin(entry))):
+        if len(rows) >= MAX_WINDOW_ROWS:
+            rows.append({})
+            continue
+        first, *others = group
+        counts = [measure_progress(entry) for entry in (first, *others)]
+        finished_count, total = sum(item.finished for item in counts), sum(item.total for item in counts)
+        is_running = first.state == EntryState.DISPATCHED
+        # The nodes prefer older launches, so only the oldest has a rate of its own.
+        seconds = snapshot.time - max(first.dispatch_time, head_time) if is_running and not rows else None
+        computed_count = finished_count - first.summary.reused_tile_count
+        rows.append(
+            _describe_line(line)
+            | {
+                "operation": _truncate(_get_current_origin(first).operation),
+                "launch_count": sum(entry.load.launches for entry in (first, *others)),
+                "state": "replaying" if first.is_replay else "running" if is_running else "queued",
+                "finished": finished_count,
+                "total": total,
+                "unit": counts[0].unit,
+                "seconds": None if seconds is None else max(0.0, seconds),
+                "remaining_seconds": seconds * (total - finished_count) / computed_count
+                if seconds is not None and computed_count > 0 and not snapshot.has_fault
+                else None,
+            }
+        )
+    return rows
+
+
+def _summarize_lines(snapshot: Snapshot) -> Row:
+    """Return the lines that took longest and those that are running, in the order of their first launches."""
+    profile, active_lines = snapshot.profile.copy_profile(), set()
+    for entry in snapshot.window_entries:
+        profile.add_entry(entry, snapshot.time)
+        if entry.state == EntryState.DISPATCHED:
+            active_lines.add(get_program_line(_get_current_origin(entry)))
+    records = profile.records
+    shown_lines = set(
+        nlargest(
+            MAX_LINE_ROWS,
+            records,
+            lambda line: (line in active_lines, max(records[line].times.total, records[line].wall_seconds)),
+        )
+    )
+    rows = [
+        _describe_line(line)
+        | {
+            "operations": [_truncate(operation) for operation in record.operations],
+            "times": astuple(record.times),
+            "wall_seconds": record.wall_seconds,
+            "spans": [(round(start, 3), round(end, 3)) for start, end in record.spans],
+            "is_active": line in active_lines,
+        }
+        for line, record in records.items()
+        if line in shown_lines
+    ]
+    return {"rows": rows, "count": len(records)}
+
+
+def _summarize_variables(values: Mapping[str, Value], variable_names: Mapping[str, list[str]]) -> Row:
+    """The arrays of one variable share a row, and so do the unnamed arrays of one line."""
+    groups: defaultdict[tuple[tuple[str, ...], SourceLine | None], list[Value]] = defaultdict(list)
+    for register_key, value in values.items():
+        if register_key.startswith(PUBLISHED_PREFIX):
+            name = register_key.removeprefix(PUBLISHED_PREFIX).partition(PART_SEPARATOR)[0]
+            groups[(f"published as {name!r}",), None].append(value)
+        elif names := variable_names.get(register_key):
+            groups[tuple(names), None].append(value)
+        else:
+            groups[(), get_program_line(value.origin)].append(value)
+    sizes = {key: _count_stored_bytes(group) for key, group in groups.items()}
+    rows = []
+    for key in nlargest(MAX_VARIABLE_ROWS, sizes, sizes.__getitem__):
+        largest = max(groups[key], key=lambda value: _count_stored_bytes([value]))
+        rows.append(
+            _describe_line(get_program_line(largest.origin))
+            | {
+                "name": _truncate(", ".join(key[0])),
+                "bytes": sizes[key],
+                "array_count": len(groups[key]),
+                "shape": largest.expression.shape,
+                "dtype": _truncate(str(largest.expression.dtype)),
+            }
+        )
+    return {"rows": rows, "count": len(groups)}
+
+
+def _count_stored_bytes(values: Iterable[Value]) -> int:
+    return sum(version.nbytes for version in {version for value in values for version in value.versions})
+
+
+def _summarize_nodes(members: Sequence[Member], status: ClusterStatus | None) -> Row:
+    reports = (
+        {(item.member.node_id, item.member.incarnation): item for item in status.members} if status else {}
+    )
+    rows, totals = [], Counter[str]()
+    for member in members:
+        report = reports.get((member.node_id, member.incarnation))
+        metrics = report.metrics if report else {}
+        amounts = {
+            "executors": member.executor_count,
+            "busy": int(metrics.get("running_tasks", 0)),
+            "memory_bytes": member.memory_bytes,
+            "used_bytes": int(metrics.get("memory_used_bytes", 0)),
+            "disk_bytes": int(metrics.get("disk_used_bytes", 0)),
+        }
+        totals.update(amounts)
+        if report is None:
+            problem = "no report"
+        elif report.heartbeat_age > 2:
+            problem = f"silent for {report.heartbeat_age:.0f} s"
+        elif report.disk_error or metrics.get("disk_missing_bytes"):
+            problem = "disk failed" if report.disk_error else "disk full"
+        else:
+            problem = "draining" if report.is_draining else ""
+        rows.append(
+            amounts | {"id": _truncate(member.node_id), "host": _truncate(member.host), "problem": problem}
+        )
+    return _limit_rows(rows, MAX_NODE_ROWS) | {"totals": totals, "has_metrics": status is not None}
+
+
+def _summarize_faults(snapshot: Snapshot, faults: Sequence[Fault]) -> Row:
+    """Return the latest faults first."""
+    failures = {origin.launch_index: (origin, end_time) for origin, end_time in snapshot.failures}
+    rows = []
+    for fault in faults[: -MAX_FAULT_ROWS - 1 : -1]:
+        origin, end_time = failures.get(fault.launch_index, (None, None))
+        rows.append(
+            _describe_line(get_program_line(origin) if origin else (fault.filename, fault.lineno))
+            | {
+                "time": None if end_time is None else end_time - snapshot.profile.start_time,
+                "operation": _truncate(fault.operation),
+                "type": _truncate(fault.error_type),
+                "message": _truncate(fault.message),
+                "region": "" if fault.tile_index is None else _truncate(describe_region(fault)),
+                "traceback": fault.remote_traceback[-MAX_TRACEBACK_LENGTH:],
+            }
+        )
+    return {"rows": rows, "count": len(faults)}
+
+
+def _summarize_epochs(snapshot: Snapshot, status: ClusterStatus | None) -> list[Row]:
+    """Return the latest changes of the cluster first."""
+    drained = status.drained_incarnations if status else {}
+    rows = []
+    for event in reversed(snapshot.epochs):
+        lost = [item.node_id for item in event.departed if drained.get(item.node_id) != item.incarnation]
+        rows.append(
+            {
+                "time": event.time - snapshot.profile.start_time,
+                "reason": _truncate(event.reason),
+                "lost_count": len(lost),
+                "drained_count": len(event.departed) - len(lost),
+                "joined_count": event.joined_count,
+            }
+        )
+    return rows
