@@ -6,6 +6,7 @@ import re
 import signal
 import subprocess
 import sys
+import threading
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -137,14 +138,29 @@ def test_scaling_down_drains_or_refuses(start_cluster, scheduler, cluster_type):
 
 @pytest.mark.long
 def test_failed_job_loses_nothing_and_is_replaced(start_cluster, scheduler):
-    cluster = start_cluster(n_workers=4, cores=2, processes=2, memory="1GiB")
+    prologue = ['[ "$SLURM_JOB_ID" != 3 ] || exit 1']  # The first replacement starts on a broken host.
+    cluster = start_cluster(n_workers=4, cores=2, processes=2, memory="1GiB", job_script_prologue=prologue)
     cluster.wait_for_nodes()
     with ro.connect(cluster) as client:
         x = make_array(1 << 22)
         client.sync()
         scheduler.end_jobs([1], "NODE_FAIL", signal.SIGKILL)
         check_array(x)
-        wait_until(lambda: get_job_ids(cluster) == {"2", "3"})
+        wait_until(lambda: get_job_ids(cluster) == {"2", "4"})
+
+
+@pytest.mark.long
+def test_commit_waits_for_a_queued_replacement(start_cluster, scheduler, capsys):
+    cluster = start_cluster(n_workers=2)
+    with ro.connect(cluster, recovery_timeout=5) as client:
+        scheduler.configure(max_running_count=0)
+        scheduler.end_jobs([1], "NODE_FAIL", signal.SIGKILL)
+        wait_until(lambda: len(cluster.get_jobs()) == 3)
+        threading.Timer(7, scheduler.configure).start()
+        x = make_array()
+        client.sync()
+        check_array(x)
+    assert "Waiting for job 3: PENDING (Resources)" in capsys.readouterr().err
 
 
 @pytest.mark.long

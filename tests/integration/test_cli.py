@@ -210,6 +210,29 @@ def test_slurm_tasks_meet_in_a_shared_directory(connection_file, start_command):
 
 
 @pytest.mark.long
+def test_end_of_a_slurm_job_is_reported_without_a_timeout(connection_file, start_command):
+    step = {
+        "SLURM_JOB_ID": "7",
+        "SLURM_STEP_ID": "0",
+        "SLURM_NODEID": "0",
+        "SLURM_JOB_END_TIME": "2000000000",
+    }
+    task = start_command(
+        "slurm", "--interface", "lo", *SMALL, SLURM_STEP_NUM_TASKS="1", SLURM_STEP_NUM_NODES="1", **step
+    )
+    assert "Connect with" in task.stdout.readline()
+    client = ro.connect(connection_file, recovery_timeout=1000)
+    assert get_status(read_connection_file(connection_file)).members[0].member.job_end_time == 2e9
+    x = ro.arange(1000).persist()
+    with pytest.raises(ro.ClusterError, match="cannot make arrays durable"):
+        client.sync(durable=True)
+    task.terminate()
+    task.wait()
+    with pytest.raises(ro.ClusterError, match=r"end of a batch job \(job_ids=\[7\]\)"), client:
+        float(x.sum())
+
+
+@pytest.mark.long
 def test_slurm_job_keeps_its_connection_file_when_the_first_host_stops(connection_file, start_command):
     step = {
         "SLURM_JOB_ID": "7",

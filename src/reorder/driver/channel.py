@@ -72,6 +72,10 @@ class Channel:
     def withdraw_cancellation(self) -> None:
         self.post(self._core.withdraw_cancellation)
 
+    def extend_stall_timeout(self) -> None:
+        """Count recovery_timeout from now, because the missing nodes are on their way."""
+        self.post(self._core.recovery.extend_stall_timeout)
+
     def abandon_stalled_work(self, reason: str) -> None:
         """If work waits for nodes, fail it with NodeLostError(reason) before recovery_timeout."""
         self.post(partial(self._core.abandon_stalled_work, reason))

@@ -6,7 +6,7 @@ import time
 from math import inf
 
 from reorder.coordinator.admin import get_status
-from reorder.deploy.batch.state import Phase, describe_jobs, read_job_table
+from reorder.deploy.batch.state import JobTable, Phase, describe_jobs, read_job_table
 from reorder.deploy.slurm import have_coordinators_exited
 from reorder.driver.channel import Channel
 from reorder.driver.frontend.session import Session
@@ -48,21 +48,20 @@ def wait_for_batch_nodes(
                 f"the cluster has {len(status.members)} of {expected_count} nodes after timeout={timeout} "
                 f"seconds: {table.describe_absent_jobs()}"
             )
-        notice = describe_jobs(table.select_jobs(Phase.QUEUED))
-        if notice and notice != printed_notice and waited_seconds > NOTICE_DELAY_SECONDS:
-            print(f"Waiting for {notice}", file=sys.stderr)
-            printed_notice = notice
+        if waited_seconds > NOTICE_DELAY_SECONDS:
+            printed_notice = _print_queue_notice(table, printed_notice)
         time.sleep(POLL_SECONDS)
     if node_count is not None:
         raise ClusterError("the cluster is closed")
 
 
 class JobMonitor:
-    """Ends a client's wait, without awaiting recovery_timeout, if the jobs show that no recovery can come."""
+    """Replaces a client's recovery_timeout where the jobs show whether a recovery can come."""
 
     def __init__(self, address: str, connection: ConnectionInfo, channel: Channel) -> None:
         self._address = address
         self._channel = channel
+        self._printed_notice = ""
         # Coordinators with data directories can be started again.
         self._is_exit_final = bool(_list_job_ids(channel.view)) and not (
             get_status(connection, channel.settings.recovery_timeout).has_data_directory
@@ -78,14 +77,21 @@ class JobMonitor:
                 )
                 channel.stop(ClusterError(message + SHUTDOWN_MESSAGE))
         elif view and len(view.members) < view.replica_count and (table := read_job_table(self._address)):
-            may_recover = table.count_awaited_nodes(Phase.STARTING, Phase.FAILING) or (
-                view.members and table.select_jobs(Phase.QUEUED)
+            self._handle_shortage(view, table)
+
+    def _handle_shortage(self, view: View, table: JobTable) -> None:
+        """Wait for requested jobs for as long as they take, unless the arrays left with the last node."""
+        if table.node_count != len(view.members):
+            return
+        has_lost_arrays = not view.members and bool(view.catalog.versions)
+        if not has_lost_arrays and table.count_awaited_nodes(Phase.QUEUED, Phase.STARTING):
+            self._channel.extend_stall_timeout()
+            self._printed_notice = _print_queue_notice(table, self._printed_notice)
+        elif not table.count_awaited_nodes(Phase.FAILING):
+            self._channel.abandon_stalled_work(
+                f"the cluster has {len(view.members)} nodes and needs replicas={view.replica_count}; call "
+                f"cluster.scale() and cluster.wait_for_nodes(). {table.describe_absent_jobs()}"
             )
-            if table.node_count == len(view.members) and not may_recover:
-                channel.abandon_stalled_work(
-                    f"the cluster has {len(view.members)} nodes and needs replicas={view.replica_count}; "
-                    f"call cluster.scale() and cluster.wait_for_nodes(). {table.describe_absent_jobs()}"
-                )
 
 
 def check_durable_storage(session: Session) -> None:
@@ -98,6 +104,13 @@ def check_durable_storage(session: Session) -> None:
             f"their batch jobs end (job_id={_list_job_ids(view)[0]}). The arrays are committed; write those "
             "that must outlast the jobs to shared storage, for example with to_zarr"
         )
+
+
+def _print_queue_notice(table: JobTable, previous_notice: str) -> str:
+    notice = describe_jobs(job for job in table.select_jobs(Phase.QUEUED) if job.reason)
+    if notice and notice != previous_notice:
+        print(f"Waiting for {notice}", file=sys.stderr)
+    return notice
 
 
 def _list_job_ids(view: View | None) -> list[str]:

@@ -23,7 +23,7 @@ from reorder.deploy.batch.client_checks import POLL_SECONDS, wait_for_batch_node
 from reorder.deploy.batch.controller_handle import ControllerHandle
 from reorder.deploy.batch.job_script import JobTemplate
 from reorder.deploy.batch.schedulers import JobRequest, PBSScheduler, Scheduler, SlurmScheduler
-from reorder.deploy.batch.state import Job, JobTable, Phase, format_duration, read_job_table
+from reorder.deploy.batch.state import LIVE_PHASES, Job, JobTable, Phase, format_duration, read_job_table
 from reorder.deploy.directories import CONNECTION_FILE_NAME, create_private_directory
 from reorder.deploy.local import list_inherited_modules
 from reorder.deploy.resources import check_count, parse_size
@@ -216,7 +216,9 @@ class BatchCluster:
         """
         if node_count is None:
             table = self._read_table()
-            node_count = max(table.target_job_count * self._template.node_count, table.replica_count, 1)
+            node_counts = [job.node_count for job in table.select_jobs(*LIVE_PHASES) if not job.is_expiring]
+            requested_count = max(table.target_job_count * self._template.node_count, sum(node_counts))
+            node_count = max(requested_count, table.replica_count, 1)
         seconds = inf if timeout is None else _parse_seconds(timeout, "timeout")
         wait_for_batch_nodes(self.address, self.connection, check_count(node_count, "node_count"), seconds)
 

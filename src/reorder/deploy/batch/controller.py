@@ -8,6 +8,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from math import ceil, inf
 from pathlib import Path
+from traceback import format_exc
 
 import msgspec
 
@@ -15,7 +16,15 @@ from reorder.coordinator.admin import drain_nodes, get_status
 from reorder.deploy.batch import policy
 from reorder.deploy.batch.job_script import JobTemplate
 from reorder.deploy.batch.schedulers import JobReport, get_job_key
-from reorder.deploy.batch.state import LIVE_PHASES, Job, JobTable, Phase, describe_jobs, write_job_table
+from reorder.deploy.batch.state import (
+    LIVE_PHASES,
+    UNLISTED_STATE,
+    Job,
+    JobTable,
+    Phase,
+    describe_jobs,
+    write_job_table,
+)
 from reorder.errors import ClusterError
 from reorder.transport.credentials import ConnectionInfo
 
@@ -24,6 +33,8 @@ logger = logging.getLogger(__name__)
 MIN_LIST_INTERVAL = 1.0
 MAX_LIST_INTERVAL = 30.0
 """The scheduler serves the whole site, so the interval grows with the time since the last change."""
+LISTING_DELAY = 120.0
+"""Some sites answer from a cache, which lacks the newest jobs."""
 RETRY_SECONDS = 30.0
 """After a rejected submission or a failed drain. At most a twelfth of the wall time."""
 JOIN_TIMEOUT = 600.0
@@ -63,6 +74,8 @@ class JobController:
         self._retry_seconds = min(RETRY_SECONDS, template.request.walltime / 12)
         self._start_delay = 0.0
         """The longest time from submission to join among the jobs that serve."""
+        self._has_job_joined = False
+        self._surplus_time = inf
         self._failure_times: deque[float] = deque()
         self._absence_times: dict[str, float] = {}
         """By job id, since when a running job has had no member."""
@@ -128,6 +141,13 @@ class JobController:
     # The periodic step
 
     def advance(self) -> None:
+        """The jobs have the only copies of the arrays, so an unexpected error must not end them."""
+        try:
+            self._run_step()
+        except Exception as error:
+            self._warn_once(f"Internal error in the controller of the jobs: {error!r}", f"\n{format_exc()}")
+
+    def _run_step(self) -> None:
         table = self._table
         self._finish_drain()
         try:
@@ -143,9 +163,8 @@ class JobController:
             count = self._adaptive_policy.choose_job_count(table, self._status, self._start_delay, now)
             table.target_job_count = count
         bytes_per_job = policy.count_stored_bytes(self._status) / max(1, table.target_job_count)
-        for job in table.select_jobs(Phase.SERVING):
-            lead = policy.compute_replacement_lead(job, bytes_per_job, self._start_delay)
-            job.is_expiring |= job.get_remaining_seconds(now) < lead
+        for job in policy.select_expiring_jobs(table, bytes_per_job, self._start_delay, now):
+            job.is_expiring = True
         if now >= self._next_submission_time:
             try:
                 self._match_target()
@@ -171,7 +190,7 @@ class JobController:
                 job.phase, self._absence_times[job.job_id] = Phase.FAILING, now
             elif job.phase != Phase.SERVING and member_count >= job.node_count:
                 job.phase, job.join_time = Phase.SERVING, job.join_time or now
-                job.start_time = job.start_time or now
+                job.start_time, self._has_job_joined = job.start_time or now, True
                 self._absence_times.pop(job.job_id, None)
             else:
                 continue
@@ -192,28 +211,33 @@ class JobController:
         if now >= self._next_submission_time:
             table.scheduler_error = ""
         for job in jobs:
-            self._apply_report(job, reports.get(get_job_key(job.job_id), _FORGOTTEN_REPORT), now)
+            report = reports.get(get_job_key(job.job_id))
+            is_new = job.state == UNLISTED_STATE and now - job.submit_time < LISTING_DELAY
+            if report or not (is_new or job.phase in (Phase.SERVING, Phase.DRAINING)):
+                self._apply_report(job, report or _FORGOTTEN_REPORT, now)
         if failed_jobs := [job for job in jobs if job.phase == Phase.ENDED and not job.is_released]:
             logger.warning(
                 "%s\nThe cluster now keeps jobs=%d.",
                 JobTable(failed_jobs).describe_absent_jobs(),
                 table.target_job_count,
             )
-        if stuck_jobs := [
-            job for job in jobs if now - self._absence_times.get(job.job_id, now) > JOIN_TIMEOUT
-        ]:
-            logger.warning(
-                "Cancelling jobs whose nodes have not joined within %.0f s; check interface, and the output "
-                "in %s: %s",
-                JOIN_TIMEOUT,
-                self._template.request.log_directory,
-                describe_jobs(stuck_jobs),
-            )
-            self._lower_target(len(stuck_jobs))
-            self._cancel_jobs(stuck_jobs)
+        self._cancel_stuck_jobs(now)
         ended_jobs = table.select_jobs(Phase.ENDED)
         dropped_ids = {job.job_id for job in ended_jobs[:-MAX_ENDED_JOB_COUNT]}
         table.jobs = [job for job in table.jobs if job.job_id not in dropped_ids]
+
+    def _cancel_stuck_jobs(self, now: float) -> None:
+        jobs = [
+            job for job in self._table.jobs if now - self._absence_times.get(job.job_id, now) > JOIN_TIMEOUT
+        ]
+        if jobs:
+            self._warn_once(
+                f"Cancelling jobs that have had no node in the cluster for {JOIN_TIMEOUT:.0f} s; check "
+                f"interface, and the output in {self._template.request.log_directory}: {describe_jobs(jobs)}"
+            )
+            self._cancel_jobs(jobs)
+            if not self._has_job_joined:
+                self._lower_target(sum(job.is_released for job in jobs))
 
     def _apply_report(self, job: Job, report: JobReport, now: float) -> None:
         if report.state != job.state:
@@ -231,7 +255,7 @@ class JobController:
             job.phase, self._absence_times[job.job_id] = Phase.STARTING, now
 
     def _handle_end(self, job: Job, report: JobReport, now: float) -> None:
-        """A job that a user has cancelled, or that has never worked, is not replaced."""
+        """A job is not replaced if a user has cancelled it, or if the script has never worked."""
         was_counted = job.phase in (*LIVE_PHASES, Phase.FAILING) and not job.is_expiring
         job.is_released |= job.phase == Phase.DRAINING and not report.has_failed
         job.phase = Phase.ENDED
@@ -246,7 +270,7 @@ class JobController:
         while self._failure_times[0] < now - FAILURE_WINDOW:
             self._failure_times.popleft()
         is_frequent = len(self._failure_times) > 2 * self._table.target_job_count
-        if was_counted and (is_frequent or job.join_time is None or not report.has_failed):
+        if was_counted and (is_frequent or not self._has_job_joined or not report.has_failed):
             self._lower_target(1)
 
     def _lower_target(self, job_count: int) -> None:
@@ -254,12 +278,14 @@ class JobController:
         self._adaptive_policy = None
 
     def _match_target(self) -> None:
-        """Submit or cancel queued jobs, until as many jobs as the target have time left."""
+        """Submit jobs, or cancel those without members, until as many jobs as the target have time left."""
         table = self._table
         jobs = [job for job in table.select_jobs(*LIVE_PHASES, Phase.FAILING) if not job.is_expiring]
         missing_count = table.target_job_count - len(jobs)
         if missing_count < 0:
-            self._cancel_jobs(table.select_jobs(Phase.QUEUED)[missing_count:])
+            starting_jobs = table.select_jobs(Phase.STARTING)
+            empty_jobs = [job for job in starting_jobs if not policy.select_members(self._status, [job])]
+            self._cancel_jobs([*empty_jobs, *table.select_jobs(Phase.QUEUED)][missing_count:])
         node_count = self._template.node_count
         if table.target_job_count * node_count < self._table.replica_count and missing_count > 0:
             node_count = ceil(self._table.replica_count / table.target_job_count)  # Or nothing would commit.
@@ -279,9 +305,14 @@ class JobController:
             if job.get_remaining_seconds(now) < policy.compute_drain_margin(job, bytes_per_job)
         ]
         surplus = policy.select_surplus_jobs(table, now)
-        # Jobs that are about to join take part in the same drain, so that the data moves once.
-        is_join_imminent = table.select_jobs(Phase.STARTING) and any(job.is_expiring for job in surplus)
-        if surplus and (overdue_jobs or not is_join_imminent):
+        self._surplus_time = min(self._surplus_time, now) if surplus else inf
+        # Replacements that start soon after each other share a drain, so that the data moves once.
+        is_waiting = (
+            table.select_jobs(Phase.QUEUED, Phase.STARTING)
+            and any(job.is_expiring for job in surplus)
+            and now - self._surplus_time < 2 * self._retry_seconds
+        )
+        if surplus and (overdue_jobs or not is_waiting):
             leaving_jobs = [*surplus, *table.select_jobs(Phase.LEAVING)]
             if (obstacle := policy.find_drain_obstacle(status, leaving_jobs)) is None:
                 self._start_drain(surplus)
@@ -331,6 +362,8 @@ class JobController:
         for job in jobs:
             # After a drain, the command of a job exits by itself.
             job.phase, job.is_released = (Phase.SERVING, False) if error else (Phase.LEAVING, True)
+            if not (error or self._template.epilogue):
+                self._absence_times[job.job_id] = time.time()
         self._change_time = time.time()
         if error is not None:
             self._drain_error, self._next_drain_time = str(error), time.time() + self._retry_seconds

@@ -4,6 +4,7 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from math import ceil, inf
 
+from reorder.coordinator.holder_selection import compute_quotas
 from reorder.deploy.batch.schedulers import get_job_key
 from reorder.deploy.batch.state import Job, JobTable, Phase
 from reorder.driver.core.limits import USABLE_STORAGE_FRACTION
@@ -41,8 +42,13 @@ def find_drain_obstacle(status: ClusterStatus, jobs: Collection[Job]) -> str | N
     if not members:
         return f"the cluster still has arrays of {format_bytes(status.catalog_bytes)}; close() discards them"
     if len(members) < status.replica_count:
-        return f"{len(members)} node would remain, and nothing commits with fewer than {status.replica_count}"
-    capacity = int(USABLE_STORAGE_FRACTION * sum(item.memory_bytes + item.disk_bytes for item in members))
+        return f"{len(members)} node(s) would remain, and a commit needs replicas={status.replica_count}"
+    # A host holds at most one copy, so a large one cannot be filled.
+    quotas = compute_quotas(members, 1, status.replica_count)
+    sizes = [
+        (item.memory_bytes + item.disk_bytes) / quota for item, quota in zip(members, quotas, strict=True)
+    ]
+    capacity = int(USABLE_STORAGE_FRACTION * status.replica_count * min(sizes))
     if (stored_bytes := count_stored_bytes(status)) > capacity:
         return (
             f"the arrays and their copies take {format_bytes(stored_bytes)}, and the remaining "
@@ -65,6 +71,18 @@ def compute_replacement_lead(job: Job, bytes_per_job: float, start_delay: float)
     """
     walltime = job.walltime or 0.0
     return min(compute_drain_margin(job, bytes_per_job) + max(walltime / 6, 2 * start_delay), walltime / 2)
+
+
+def select_expiring_jobs(table: JobTable, bytes_per_job: float, start_delay: float, now: float) -> list[Job]:
+    """Return the jobs to replace now. Those that are due soon after them come along, which saves epochs."""
+    jobs = [job for job in table.select_jobs(Phase.SERVING) if not job.is_expiring]
+    delays = [
+        job.get_remaining_seconds(now) - compute_replacement_lead(job, bytes_per_job, start_delay)
+        for job in jobs
+    ]
+    if min(delays, default=inf) > 0:
+        return []
+    return [job for job, delay in zip(jobs, delays, strict=True) if delay <= (job.walltime or 0.0) / 8]
 
 
 def select_surplus_jobs(table: JobTable, now: float) -> list[Job]:

@@ -11,6 +11,7 @@ import msgspec
 from msgspec import Struct, field
 
 TABLE_FILE_NAME = "jobs.json"
+UNLISTED_STATE = "submitted"
 _MAX_LISTED_IDS = 4
 
 
@@ -37,7 +38,7 @@ class Job(Struct):
     node_count: int
     submit_time: float
     phase: Phase = Phase.QUEUED
-    state: str = "submitted"
+    state: str = UNLISTED_STATE
     reason: str = ""
     """state and reason are the scheduler's own words."""
     start_time: float | None = None
@@ -82,9 +83,9 @@ class JobTable(Struct):
         jobs = [job for job in self.jobs if not job.is_released]
         absent_jobs = [job for job in jobs if job.phase not in (Phase.SERVING, Phase.DRAINING)]
         text = "; ".join(filter(None, [describe_jobs(absent_jobs), self.scheduler_error]))
-        failed_job = next((job for job in reversed(jobs) if job.log_tail), None)
-        if failed_job is not None:
-            text += f". The output of job {failed_job.job_id} ends:\n{failed_job.log_tail}"
+        ended_jobs = [job for job in jobs if job.phase in (Phase.FAILING, Phase.ENDED)]
+        if ended_jobs and ended_jobs[-1].log_tail:
+            text += f". The output of job {ended_jobs[-1].job_id} ends:\n{ended_jobs[-1].log_tail}"
         return text or "no job is queued"
 
 

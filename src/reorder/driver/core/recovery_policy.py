@@ -44,6 +44,9 @@ class RecoveryPolicy:
     def handle_rollback(self) -> None:
         self._epochs_without_progress, self._futile_epochs, self._stall_seconds = 0, 0, 0.0
 
+    def extend_stall_timeout(self) -> None:
+        self._stall_seconds = 0.0
+
     def handle_tick(
         self,
         now: float,

@@ -1,0 +1,132 @@
+"""The decisions about batch jobs, the parsing of the schedulers' output, and the placement of copies."""
+
+import subprocess
+from types import SimpleNamespace
+
+import pytest
+
+from reorder.coordinator.shard_map import update_shard_map
+from reorder.deploy.batch import policy, schedulers
+from reorder.deploy.batch.schedulers import JobReport, PBSScheduler, SlurmScheduler
+from reorder.deploy.batch.state import Job, JobTable, Phase
+from reorder.errors import ClusterError
+from reorder.protocol.cluster import Member
+
+QSTAT_OUTPUT = """Job Id: 11.server
+    Job_Name = reorder
+    resources_used.walltime = 00:10:02
+    job_state = R
+    Resource_List.walltime = 48:00:00
+    Variable_List = PBS_O_HOME=/home/a,
+\tjob_state = F
+
+Job Id: 12.server
+    job_state = F
+    comment = Job run at Mon Jan 04 on (n1:ncpus=1) and exceeded resource wal
+\tltime
+    Exit_status = -29
+"""
+
+
+def make_member(index, job_id, host="a"):
+    return Member(f"node-{index}", 0, f"{host}:{index}", host, "", 1, 1000, 0, (), job_id=job_id)
+
+
+def make_cluster(hosts, catalog_bytes=0, running_tasks=0):
+    """Return the table and the status of one job per host, which all end at time 3600."""
+    jobs = [Job(str(i), 1, 0, Phase.SERVING, start_time=0, walltime=3600) for i in range(len(hosts))]
+    metrics = {"running_tasks": running_tasks, "memory_used_bytes": 1000}
+    members = [
+        SimpleNamespace(member=make_member(i, str(i), h), metrics=metrics) for i, h in enumerate(hosts)
+    ]
+    counts = {"replica_count": 2, "version_count": 1, "binding_count": 1, "cut_number": 0}
+    return JobTable(jobs, len(jobs)), SimpleNamespace(members=members, catalog_bytes=catalog_bytes, **counts)
+
+
+def set_outputs(monkeypatch, *outputs):
+    """Return the list that receives the commands. Each output is (status, stdout, stderr)."""
+    commands = []
+
+    def run_command(arguments, script=""):
+        commands.append(arguments)
+        return subprocess.CompletedProcess(arguments, *outputs[len(commands) - 1])
+
+    monkeypatch.setattr(schedulers, "run_command", run_command)
+    return commands
+
+
+@pytest.mark.parametrize("hosts", ["aaa", "aab"])
+def test_copies_are_in_different_jobs_and_on_different_hosts(hosts):
+    members = [make_member(index, str(index // 4), hosts[index // 4]) for index in range(12)]
+    members_by_id = {member.node_id: member for member in members}
+    for shard in update_shard_map([], members, set(members_by_id), 2, 8):
+        first, second = map(members_by_id.get, shard.holders)
+        assert first.job_id != second.job_id
+        assert {first.host, second.host} == set(hosts)
+
+
+@pytest.mark.parametrize(("hosts", "is_refused"), [("aabba", False), ("aaaba", True)])
+def test_drain_counts_a_host_for_at_most_one_copy(hosts, is_refused):
+    table, status = make_cluster(hosts, catalog_bytes=1500)
+    assert (policy.find_drain_obstacle(status, table.jobs[-1:]) is not None) == is_refused
+
+
+@pytest.mark.parametrize(("catalog_bytes", "expected_count"), [(0, 4), (2500, 2), (3500, 0)])
+def test_overdue_jobs_leave_as_far_as_the_others_hold_the_data(catalog_bytes, expected_count):
+    table, status = make_cluster("abcdefgh", catalog_bytes)
+    assert len(policy.select_overdue_drain(table, status, table.jobs)) == expected_count
+
+
+def test_jobs_that_end_close_together_are_replaced_together():
+    table, _ = make_cluster("abc")
+    table.jobs[1].start_time, table.jobs[2].start_time = 200, 1000
+    assert policy.select_expiring_jobs(table, 0, start_delay=10, now=2600) == []
+    assert policy.select_expiring_jobs(table, 0, start_delay=10, now=2800) == table.jobs[:2]
+    assert policy.select_expiring_jobs(table, 0, start_delay=600, now=2600) == table.jobs[:2]
+
+
+def test_adapt_does_not_cycle_under_a_periodic_load():
+    """Each pause is longer than idle_timeout, but shorter than the wait for a new job."""
+    adaptive, counts = policy.AdaptivePolicy(2, 8, interval=10, idle_timeout=30), [2]
+    for now in range(2000):
+        table, status = make_cluster("a" * counts[-1], running_tasks=now < 1000 and now % 100 < 30)
+        if (count := adaptive.choose_job_count(table, status, start_delay=100, now=now)) != counts[-1]:
+            counts.append(count)
+    assert counts == [2, 4, 8, 2]
+
+
+@pytest.mark.parametrize(
+    ("text", "seconds"), [("90", 5400), ("1:30", 90), ("1:00:05", 3605), ("1-2", 93600), ("1-0:30", 88200)]
+)
+def test_slurm_walltime_formats(text, seconds):
+    assert SlurmScheduler().parse_walltime(text) == seconds
+
+
+def test_slurm_commands_follow_the_cluster_of_the_submission(monkeypatch):
+    listing = "CLUSTER: other\n7|PENDING|0:00|UNLIMITED|ReqNodeNotAvail, Reserved for maintenance\n"
+    commands = set_outputs(monkeypatch, (0, "site banner\n7;other\n", ""), (0, listing, ""))
+    scheduler = SlurmScheduler()
+    assert scheduler.list_jobs([scheduler.submit_job("")]) == {
+        "7": JobReport(Phase.QUEUED, "PENDING", "ReqNodeNotAvail, Reserved for maintenance", 0, None)
+    }
+    assert "--clusters=other" in commands[1]
+
+
+def test_qstat_output_is_parsed_despite_a_forgotten_job(monkeypatch):
+    set_outputs(monkeypatch, (153, QSTAT_OUTPUT, "qstat: Unknown Job Id 10.server\n"))
+    reports = PBSScheduler().list_jobs(["10.server", "11.server", "12.server"])
+    assert reports.keys() == {"11", "12"}
+    assert reports["11"] == JobReport(Phase.STARTING, "running", "", 602, 48 * 3600)
+    assert reports["12"].has_failed
+    assert reports["12"].reason.endswith("exceeded resource walltime, Exit_status=-29")
+
+
+def test_qstat_works_without_history_and_reports_an_unreachable_server(monkeypatch):
+    commands = set_outputs(
+        monkeypatch,
+        (1, "", "qstat: PBS is not configured to maintain job history\n"),
+        (2, "", "qstat: cannot connect to server\n"),
+    )
+    with pytest.raises(ClusterError, match="cannot connect to server"):
+        PBSScheduler().list_jobs(["11"])
+    assert commands == [["qstat", "-f", "-x", "11"], ["qstat", "-f", "11"]]
