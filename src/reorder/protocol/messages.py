@@ -294,8 +294,6 @@ class Report(Message):
     result_leases: list[ResultLease] = field(default_factory=list)
     barrier_watermark: SequenceNumber = NO_SEQUENCE
     """Of the StopEffects commands."""
-    driver_clock_lead: float = 0.0
-    """As in tree.RetireTree."""
 
 
 class Pull(Message):

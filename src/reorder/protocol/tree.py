@@ -152,8 +152,6 @@ class RetireTree:
         self.listings: list[BlockListing] = []
         self.statistics: Counter[str] = Counter()
         """Increments of the client's statistics. Like outputs and summaries, a report empties them."""
-        self.driver_clock_lead = 0.0
-        """The maximum of EpochContext.driver_clock_lead in the subtree."""
         self._unreported_times = PhaseTimes()
         self._last_report = Report(epoch, NO_SEQUENCE, NO_SEQUENCE, None, None, [])
         self._last_report_time = -BATCHING_SECONDS
@@ -227,9 +225,6 @@ class RetireTree:
         if self.interrupted_tile is None or tile.seconds > self.interrupted_tile.seconds:
             self.interrupted_tile = tile
 
-    def record_clock_lead(self, seconds: float) -> None:
-        self.driver_clock_lead = max(self.driver_clock_lead, seconds)
-
     def _add_summary(self, sequence: SequenceNumber, summary: LaunchSummary) -> None:
         previous = self.summaries.get(sequence)
         self.summaries[sequence] = summary if previous is None else previous.combine(summary)
@@ -249,7 +244,6 @@ class RetireTree:
         for sequence, records in report.task_digests.items():
             self.task_digests[sequence] += records
         self.listings += report.listings
-        self.record_clock_lead(report.driver_clock_lead)
         if report.statistics:
             self.statistics.update(report.statistics)
         self.launches.record_child_watermark(child, report.launch_watermark)
@@ -297,7 +291,6 @@ class RetireTree:
             report.listings, self.listings = self.listings, []
             report.interrupted_tile, last.interrupted_tile = tile, self.interrupted_tile
             report.barrier_watermark = last.barrier_watermark = self.barriers.value
-            report.driver_clock_lead = self.driver_clock_lead
             self._network.send(parent, report)
             self._last_report_time = now
             self.outputs, self.summaries = [], {}
