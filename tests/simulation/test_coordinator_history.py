@@ -73,6 +73,24 @@ def test_node_joins_only_with_the_history_id_of_the_coordinators():
     assert "history_id=restored" in str(nodes[1].rejection)
 
 
+@pytest.mark.parametrize(("wiped_count", "bootstrap"), [(1, False), (1, True), (2, True)])
+def test_wiped_replica_takes_the_history_id_of_the_others(wiped_count, bootstrap):
+    cluster = LinkCluster(node_count=1)
+    cluster.scheduler.run_until(cluster.is_settled)
+    coordinators, epoch = cluster.coordinators, cluster.get_record().epoch
+    for index, address in enumerate(coordinators.addresses):
+        coordinators.kill_replica(address, is_power_loss=True)
+        if index < wiped_count:
+            coordinators.disks[address].restore(b"")
+        coordinators.start_replica(address, bootstrap)
+        if index >= wiped_count:
+            coordinators.processes[address].machine.replica.log.set_history_id("restored")
+    cluster.scheduler.run_for(5)
+    for address, process in coordinators.processes.items():
+        assert coordinators.is_voting(address)
+        assert (process.machine.replica.log.history_id, process.machine.record.epoch) == ("restored", epoch)
+
+
 @pytest.mark.parametrize("state", ["leader", "follower", "partitioned", "restarted"])
 def test_replaced_coordinator_exits_and_the_cluster_continues(state):
     cluster = LinkCluster(node_count=2, expected_node_count=2)

@@ -161,7 +161,7 @@ class Log:
 
     @property
     def history_id(self) -> str:
-        """An empty log takes that of the first snapshot that it receives."""
+        """A log without entries takes that of its first leader."""
         return self.snapshot.history_id
 
     @property

@@ -201,7 +201,8 @@ class Replica:
     def _find_mismatch(self, peer: str, request: VoteRequest | AppendRequest) -> str | None:
         """Return why the log of peer is of another history, if request proves that."""
         log = self.log
-        if log.is_empty:
+        # A bootstrap creates index 1, which is part of every history.
+        if log.last_index <= 1 or (isinstance(request, VoteRequest) and request.last_position[1] <= 1):
             return None
         if request.history_id != log.history_id:
             return (
@@ -398,6 +399,8 @@ class Replica:
         self._campaign = None
         self._round_number = request.round_number
         self._postpone_election()
+        if log.history_id != request.history_id:
+            log.set_history_id(request.history_id)
         if request.snapshot is not None and request.snapshot.index > self.log.commit_index:
             log.install_snapshot(request.snapshot)
             self._application.restore_state(request.snapshot.state)
