@@ -48,10 +48,6 @@ def set_temporary_marker(directory: Path, is_temporary: bool) -> None:
         (directory / _MARKER_NAME).unlink(missing_ok=True)
 
 
-def is_directory_temporary(directory: Path) -> bool:
-    return (directory / _MARKER_NAME).exists()
-
-
 def _make_marker_content(directory: Path) -> bytes:
     """It matches no copy, no renamed directory, and no other host, whose lock may be invisible."""
     return os.fsencode(f"{os.uname().nodename} {directory.name} {directory.lstat().st_ino}")
