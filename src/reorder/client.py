@@ -212,7 +212,9 @@ class Client:
     def _dashboard(self) -> "Dashboard":
         # Imported here so that a client that never opens it does not import an HTTP server.
         service = importlib.import_module("reorder.dashboard.service")
-        dashboard: Dashboard = service.Dashboard(self.session, self._history, self._connection)
+        dashboard: Dashboard = service.Dashboard(
+            self.session, self._history, self._connection, Path(self.address)
+        )
         self._resources.callback(dashboard.close)
         return dashboard
 

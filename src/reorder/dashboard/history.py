@@ -37,16 +37,16 @@ class LineRecord(Struct, gc=False):
     operations: tuple[str, ...] = ()
     times: PhaseTimes = PhaseTimes()
     wall_seconds: float = 0.0
-    """During which the nodes had one of its launches."""
+    """During which one of its launches was the oldest on the nodes."""
     spans: tuple[Span, ...] = ()
     """Those periods in seconds since the start of the session, without their shortest gaps."""
 
-    def add_span(self, start: float, end: float) -> None:
-        spans = self.spans
+    def add_span(self, start: float, seconds: float) -> None:
+        spans, end = self.spans, start + seconds
         last_start, last_end = spans[-1] if spans else (start, start)
-        self.wall_seconds += max(0.0, end - max(start, last_end))
+        self.wall_seconds += seconds
         if start - last_end <= MIN_GAP_FRACTION * end:
-            self.spans = (*spans[:-1], (last_start, max(end, last_end)))
+            self.spans = (*spans[:-1], (last_start, end))
             return
         spans = (*spans, (start, end))
         if len(spans) > MAX_SPANS:
@@ -57,28 +57,32 @@ class LineRecord(Struct, gc=False):
 
 class LineProfile:
     def __init__(self, start_time: float) -> None:
-        self.start_time = start_time
+        self.start_time = self.end_time = start_time
         self.records: dict[SourceLine, LineRecord] = {}
         """In the order of their first launches."""
 
     def copy_profile(self) -> "LineProfile":
         profile = LineProfile(self.start_time)
+        profile.end_time = self.end_time
         profile.records = {line: copy(record) for line, record in self.records.items()}
         return profile
 
     def add_entry(self, entry: Entry, now: float) -> None:
-        """Each line of a batch gets the times of its own stages, and the span of the whole batch."""
+        """Call this in program order. The lines of a batch divide its span in proportion to their times."""
         if entry.origin is None or not entry.records or entry.state == EntryState.QUEUED:
             return
-        end_time = now if entry.state == EntryState.DISPATCHED else entry.complete_time
-        start, end = entry.dispatch_time - self.start_time, end_time - self.start_time
+        start = max(entry.dispatch_time, self.end_time)
+        self.end_time = max(start, now if entry.state == EntryState.DISPATCHED else entry.complete_time)
+        offset, seconds = start - self.start_time, self.end_time - start
         if not (stage_times := entry.summary.stage_times):
-            self._get_record(entry.origin).add_span(start, end)
+            self._get_record(entry.origin).add_span(offset, seconds)
             return
-        for index, times in sorted(stage_times.items()):
-            record = self._get_record(get_stage_origin(entry, index))
+        scale = seconds / sum([times.total for times in stage_times.values()])
+        for index in sorted(stage_times):
+            record, times = self._get_record(get_stage_origin(entry, index)), stage_times[index]
             record.times += times
-            record.add_span(start, end)
+            record.add_span(offset, share := scale * times.total)
+            offset += share
 
     def _get_record(self, origin: Origin) -> LineRecord:
         records, line = self.records, get_program_line(origin)
@@ -105,7 +109,6 @@ class SessionHistory:
         self.profile = LineProfile(time.monotonic())
         self.failures: deque[tuple[Origin, float]] = deque(maxlen=MAX_EVENTS)
         self.epochs: deque[EpochEvent] = deque(maxlen=MAX_EVENTS)
-        self.last_complete_time = 0.0
         self._members: tuple[Member, ...] = ()
 
     def attach_to_core(self, core: DriverCore) -> None:
@@ -116,7 +119,6 @@ class SessionHistory:
     def _handle_event(self, window: Window, event: Entry | Failure | View) -> None:
         now = time.monotonic()
         if isinstance(event, Entry):
-            self.last_complete_time = max(self.last_complete_time, event.complete_time)
             self.profile.add_entry(event, now)
             return
         for entry in window.get_entries():  # Their dispatches are about to be undone.

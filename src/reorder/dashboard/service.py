@@ -3,33 +3,34 @@
 import json
 import threading
 import time
-from contextlib import suppress
 from pathlib import Path
 
-from reorder.coordinator.admin import get_status
 from reorder.dashboard.history import SessionHistory
 from reorder.dashboard.page import render_page
 from reorder.dashboard.server import DashboardServer
 from reorder.dashboard.snapshot import take_snapshot
+from reorder.dashboard.status import StatusSource
 from reorder.dashboard.summary import Row, build_summary
 from reorder.dashboard.variables import find_variable_names
+from reorder.deploy.batch.state import read_job_table
 from reorder.driver.frontend.session import Session
-from reorder.errors import ClusterError
-from reorder.protocol.coordination import ClusterStatus
 from reorder.transport.credentials import ConnectionInfo
 
 CACHE_SECONDS = 0.4
 """The pages that ask within this time get the same summary."""
 MAX_CPU_FRACTION = 0.05
 """Of one core. A summary that is slower to build, as with 100,000 arrays, is cached for longer."""
-STATUS_TIMEOUT_SECONDS = 0.6
+LIVE_STATUS_TIMEOUT, REPORT_STATUS_TIMEOUT = 0.3, 3.0
 
 
 class Dashboard:
-    def __init__(self, session: Session, history: SessionHistory, connection: ConnectionInfo) -> None:
+    def __init__(
+        self, session: Session, history: SessionHistory, connection: ConnectionInfo, connection_file: Path
+    ) -> None:
         self._session = session
         self._history = history
-        self._connection = connection
+        self._status = StatusSource(connection)
+        self._connection_file = connection_file
         self._server: DashboardServer | None = None
         self._cache_lock = threading.Lock()
         self._cached_summary, self._cache_deadline = b"", 0.0
@@ -44,7 +45,7 @@ class Dashboard:
     def write_report(self, path: Path) -> None:
         if not self._session.is_closed:
             self._session.check_open()  # It raises in a fork, which has no I/O thread.
-        path.write_text(render_page(self._build_summary()), "utf-8")
+        path.write_text(render_page(self._build_summary(REPORT_STATUS_TIMEOUT)), "utf-8")
 
     def close(self) -> None:
         if self._server is not None:
@@ -54,18 +55,15 @@ class Dashboard:
         with self._cache_lock:
             if time.monotonic() >= self._cache_deadline:
                 start = time.thread_time()
-                self._cached_summary = json.dumps(self._build_summary(), separators=(",", ":")).encode()
+                self._cached_summary = json.dumps(
+                    self._build_summary(LIVE_STATUS_TIMEOUT), separators=(",", ":")
+                ).encode()
                 seconds = max(CACHE_SECONDS, (time.thread_time() - start) / MAX_CPU_FRACTION)
                 self._cache_deadline = time.monotonic() + seconds
             return self._cached_summary
 
-    def _build_summary(self) -> Row:
-        status = self._request_status()
+    def _build_summary(self, status_timeout: float) -> Row:
+        status = self._status.get_status(status_timeout) if self._session.is_usable else None
         snapshot = take_snapshot(self._session, self._history)
-        return build_summary(snapshot, status, list(self._session.faults), find_variable_names())
-
-    def _request_status(self) -> ClusterStatus | None:
-        if self._session.is_usable:
-            with suppress(ClusterError):
-                return get_status(self._connection, STATUS_TIMEOUT_SECONDS)
-        return None
+        job_table, faults = read_job_table(self._connection_file), list(self._session.faults)
+        return build_summary(snapshot, status, job_table, faults, find_variable_names())

@@ -30,7 +30,6 @@ class Snapshot(NamedTuple):
     profile: LineProfile
     failures: list[tuple[Origin, float]]
     epochs: list[EpochEvent]
-    last_complete_time: float
 
 
 def take_snapshot(session: Session, history: SessionHistory) -> Snapshot:
@@ -64,7 +63,6 @@ def _copy_state(core: DriverCore, history: SessionHistory) -> Snapshot:
         history.profile.copy_profile(),
         list(history.failures),
         list(history.epochs),
-        history.last_complete_time,
     )
 
 

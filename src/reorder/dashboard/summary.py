@@ -7,12 +7,14 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from heapq import nlargest
 from itertools import groupby
+from math import inf
 from typing import Any
 
 from msgspec.structs import astuple
 
 from reorder.dashboard.history import get_stage_origin
 from reorder.dashboard.snapshot import Snapshot
+from reorder.deploy.batch.state import JobTable, Phase
 from reorder.driver.call_site import get_source_name
 from reorder.driver.entry import Entry, EntryState
 from reorder.driver.frontend.faults import Fault, describe_region
@@ -23,8 +25,9 @@ from reorder.protocol.coordination import ClusterStatus
 
 MAX_WINDOW_ROWS = 12
 MAX_LINE_ROWS = 40
-MAX_VARIABLE_ROWS = 15
+MAX_VARIABLE_ROWS = 10
 MAX_FAULT_ROWS = 20
+MAX_JOB_ROWS = 8
 MAX_NODE_ROWS = 2048
 MAX_TEXT_LENGTH = 300
 MAX_TRACEBACK_LENGTH = 3000
@@ -35,6 +38,7 @@ Row = dict[str, Any]
 def build_summary(
     snapshot: Snapshot,
     status: ClusterStatus | None,
+    job_table: JobTable | None,
     faults: Sequence[Fault],
     variable_names: Mapping[str, list[str]],
 ) -> Row:
@@ -55,6 +59,7 @@ def build_summary(
         "nodes": _summarize_nodes(snapshot.view.members, status),
         "faults": _summarize_faults(snapshot, faults),
         "events": _summarize_epochs(snapshot, status),
+        "jobs": _summarize_jobs(snapshot.view.members, job_table),
     }
 
 
@@ -84,7 +89,7 @@ def _summarize_window(snapshot: Snapshot) -> list[Row]:
     """Return a row for each run of launches from one line, from the oldest unfinished one on."""
     entries = snapshot.window_entries
     finished = [entry for entry in entries if entry.state >= EntryState.COMPLETE]
-    head_time = max([snapshot.last_complete_time, *(entry.complete_time for entry in finished)])
+    head_time = max([snapshot.profile.end_time, *(entry.complete_time for entry in finished)])
     pending = [entry for entry in entries if entry.state < EntryState.COMPLETE]
     rows: list[Row] = []
     for line, group in groupby(pending, lambda entry: get_program_line(_get_current_origin(entry))):
@@ -244,3 +249,36 @@ def _summarize_epochs(snapshot: Snapshot, status: ClusterStatus | None) -> list[
             }
         )
     return rows
+
+
+def _summarize_jobs(members: Sequence[Member], table: JobTable | None) -> Row:
+    """Return the jobs in the order in which they expire. Without table, only the members name jobs."""
+    now, jobs = time.time(), dict[str, Row]()
+    node_counts = Counter(member.job_id for member in members)
+    for member in members:
+        if member.job_id:
+            jobs[member.job_id] = {
+                "state": Phase.SERVING.value,
+                "reason": "",
+                "node_count": node_counts[member.job_id],
+                "remaining_seconds": inf if member.job_end_time is None else member.job_end_time - now,
+            }
+    for job in table.jobs if table else ():
+        if not (job.is_released and job.phase is Phase.ENDED):
+            jobs[job.job_id] = {
+                "state": job.phase.value,
+                "reason": _truncate(job.state + (f" ({job.reason})" if job.reason else "")),
+                "node_count": job.node_count,
+                "remaining_seconds": inf if job.phase is Phase.ENDED else job.get_remaining_seconds(now),
+            }
+    rows = [row | {"id": _truncate(job_id)} for job_id, row in jobs.items()]
+    rows.sort(key=lambda row: (row["state"] == Phase.ENDED.value, row["remaining_seconds"]))
+    for row in rows:
+        if row["remaining_seconds"] == inf:
+            row["remaining_seconds"] = None
+    serving_rows = (row for row in rows if row["state"] == Phase.SERVING.value)
+    return _limit_rows(rows, MAX_JOB_ROWS) | {
+        "state_counts": Counter(row["state"] for row in rows),
+        "remaining_seconds": next((row["remaining_seconds"] for row in serving_rows), None),
+        "scheduler_error": _truncate(table.scheduler_error) if table else "",
+    }

@@ -123,7 +123,7 @@ function renderTiles(summary) {
   const lostCount = sumValues(summary.events.map((event) => event.lost_count));
   const renderTile = (label, value, detail, bar) =>
     createElement(".card", createElement(".muted.small", label), createElement(".value.clip", value), createElement(".muted.small.clip", detail), bar);
-  const remaining = summary.jobs?.remaining_seconds;
+  const remaining = summary.jobs.remaining_seconds;
   return createElement(
     ".tiles",
     renderTile("Connected for", formatSeconds(summary.elapsed_seconds), `${formatNoun(summary.launch_count, "launch", "launches")} finished`),
@@ -201,14 +201,14 @@ function renderVariables(summary) {
       : renderSource(row);
   const describeShape = (row) => {
     const shape = `${row.shape.join("×") || "scalar"} ${row.dtype}`;
-    const text = row.array_count > 1 ? `${formatCount(row.array_count)} arrays, up to ${shape}` : shape;
+    const text = row.array_count > 1 ? `${shape} and ${formatCount(row.array_count - 1)} more` : shape;
     return createElement("span.muted.small", { title: text }, text);
   };
   const table = renderTable(rows, [
     ["Variable, or the line that made it", "auto", renderName],
-    ["Shape", "26%", describeShape],
-    ["", "16%", (row) => renderBar(row.bytes / maximum)],
-    ["Stored", "76px", (row) => (row.bytes ? formatBytes(row.bytes) : createElement("span.muted", "nothing")), true],
+    ["Shape", "27%", describeShape],
+    ["", "13%", (row) => renderBar(row.bytes / maximum)],
+    ["Stored", "84px", (row) => (row.bytes ? formatBytes(row.bytes) : createElement("span.muted", "expression")), true],
   ]);
   const content = rows.length ? table : createElement("p.empty", "No array exists.");
   const note = `${formatBytes(summary.stored_bytes)}, counting one copy`;
@@ -288,7 +288,7 @@ function renderEvents(summary) {
 }
 
 function renderJobs(summary) {
-  if (!summary.jobs?.count) return null;
+  if (!summary.jobs.count && !summary.jobs.scheduler_error) return null;
   const table = renderTable(summary.jobs.rows, [
     ["Job", "24%", (job) => createElement("code", job.id)],
     ["State", "auto", (job) => [job.state, " ", createElement("span.muted.small", { title: job.reason }, job.reason)]],
@@ -296,7 +296,8 @@ function renderJobs(summary) {
     ["Wall time left", "104px", (job) => (job.remaining_seconds == null ? "–" : formatSeconds(Math.max(0, job.remaining_seconds))), true],
   ]);
   const note = Object.entries(summary.jobs.state_counts).map(([state, count]) => `${formatCount(count)} ${state}`).join(", ");
-  return renderCard("jobs", "Batch jobs", note, table, renderOmitted(summary.jobs, "more job"));
+  const error = summary.jobs.scheduler_error && createElement(".item.error", summary.jobs.scheduler_error);
+  return renderCard("jobs", "Batch jobs", note, error, table, renderOmitted(summary.jobs, "more job"));
 }
 
 function drawPage(summary, mode) {
@@ -307,8 +308,10 @@ function drawPage(summary, mode) {
     renderWindow(summary),
     createElement(
       ".columns",
-      createElement(".stack", renderVariables(summary), renderFaults(summary)),
-      createElement(".stack", renderNodes(summary), renderEvents(summary), renderJobs(summary)),
+      renderVariables(summary),
+      renderNodes(summary),
+      renderFaults(summary),
+      createElement(".stack", renderEvents(summary), renderJobs(summary)),
     ),
     renderLines(summary),
   );
