@@ -10,7 +10,7 @@ source, or imported a node's copy of a module. [Sending more entries](../bugs/un
 | It can be pickled, within 24 MiB per cache | The client's result | A hit in the client has no effects either |
 | `None`, `True` or `""` from a function that uses a library | The call is repeated, and gives the client's result | Such a function usually configures that library. An effect on the user's own globals would happen twice |
 | A handle, a quantity of pint, or beyond 24 MiB | The call is repeated, and raises unless the type, path and array data are equal | 40 fields of 16 MiB took 17 s per launch when all were sent |
-| One with an unpicklable argument | Not sent | Only a module that travels as source can have such an argument in a task. There it is computed again, unchecked |
+| One with an unpicklable argument | Sent by reference if that is an instance among the globals of a source module, and otherwise left out | A task has no other way to obtain that argument. Matching by fingerprint would confuse it with an instance that the task creates |
 
 The entries are looked up on the first miss. Filling the cache while unpickling would hash instances whose classes are incomplete.
 A digest of the whole pickle was rejected for the comparison, because the memo depends on which equal strings are one object.

@@ -2,7 +2,9 @@
 
 import csv
 import os
+import re
 import time
+from pathlib import Path
 
 import numcodecs
 import numpy as np
@@ -196,3 +198,10 @@ def test_a_recomputed_result_keeps_the_setups_of_its_launch(cluster, tmp_path):
         maxima = result.map_blocks(lambda tile: add_offset(tile[:, :1, :1]), dtype=float, chunks=(2, 1, 1))
         np.testing.assert_array_equal(maxima.compute(), VALUES[:, :1, :1] + 1 + 5)
         assert count_recomputed_tiles(client)
+
+
+def test_an_event_loop_of_a_setup_does_not_make_functions_run_unconfined(client):
+    client.register_setup(lambda: zarr.zeros(1)[0])
+    statuses = ro.map(lambda _: Path("/proc/self/status").read_text(), range(4))
+    own_count = re.search(r"Seccomp_filters:\s*(\d+)", Path("/proc/self/status").read_text())[1]
+    assert all(f"Seccomp_filters:\t{int(own_count) + 1}" in status for status in statuses)

@@ -3,26 +3,37 @@
 A setup cannot be undone, so a launch with other setups needs a new executor.
 """
 
+import fcntl
 import os
 import signal
+import socket
 from collections.abc import Callable
 from contextlib import AbstractContextManager, chdir, suppress
 
+import psutil
 from msgspec import msgpack
 
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.setups import Setup, Setups, run_setup
 
 
-def _list_writable_descriptors() -> set[str]:
-    """The permissions of a link in /proc tell how its descriptor was opened."""
-    names = set()
-    for entry in list(os.scandir("/proc/self/fd")):
+def _is_internal(descriptor: int) -> bool:
+    """A confined task may create these too. An event loop has a pair of sockets."""
+    target = os.readlink(f"/proc/self/fd/{descriptor}")
+    if not target.startswith("socket:"):
+        return target.startswith(("anon_inode:", "pipe:", "/memfd:", "/dev/null"))
+    with socket.socket(fileno=os.dup(descriptor)) as copy:
+        return copy.family == socket.AF_UNIX and copy.type == socket.SOCK_STREAM and not copy.getpeername()
+
+
+def _list_outputs() -> set[object]:
+    """Return the child processes and the writable descriptors through which a task could have effects."""
+    outputs: set[object] = set(psutil.Process().children())
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
         with suppress(OSError):
-            is_internal = os.readlink(entry).startswith(("anon_inode:", "/memfd:", "/dev/null"))
-            if entry.stat(follow_symlinks=False).st_mode & 0o200 and not is_internal:
-                names.add(entry.name)
-    return names
+            if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE and not _is_internal(descriptor):
+                outputs.add(descriptor)
+    return outputs
 
 
 class SetupRunner:
@@ -50,7 +61,7 @@ class SetupRunner:
         """Run those that have not run, and then confine the process. Requires can_reach(setups)."""
         self._is_used, self._epoch = True, epoch
         for data in (setups or ())[len(self._setups) :]:
-            self._has_failed, descriptors = True, _list_writable_descriptors()
+            self._has_failed, outputs = True, _list_outputs()
             try:
                 with self._accept_changes(), chdir(os.curdir):
                     run_setup(data)
@@ -59,7 +70,7 @@ class SetupRunner:
                 error.add_note(f"The setup function {label} raised this on the host {os.uname().nodename}.")
                 raise
             self._has_failed, self._setups = False, (*self._setups, data)
-            self._has_open_output |= bool(_list_writable_descriptors() - descriptors)
+            self._has_open_output |= bool(_list_outputs() - outputs)
         if (confine := self._confine) is not None:
             self._confine = None
             confine()

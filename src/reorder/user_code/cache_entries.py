@@ -5,7 +5,7 @@ Stored array descriptions can name the public functions of this module.
 
 import gc
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from functools import lru_cache, partial, update_wrapper
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -15,6 +15,7 @@ import numpy as np
 from reorder.user_code.code_facts import analyze_code, get_function_state
 from reorder.user_code.handles import compute_fingerprint, measure_pickle
 from reorder.user_code.object_graph import SCALAR_TYPES
+from reorder.user_code.purity import is_stateless
 from reorder.user_code.task_scope import get_task_scope
 from reorder.user_code.user_modules import find_imported_names, is_installed_module
 
@@ -76,35 +77,47 @@ def _is_marker(result: object) -> bool:
     return result is None or result is True or (type(result) is str and not result)
 
 
-def _names_library(function: object) -> bool:
-    """Return whether function uses an installed module other than NumPy and math."""
-    if type(function) is not FunctionType:
-        return True
+def _list_variables(function: FunctionType) -> list[Any]:
     code = function.__code__
     _, global_values, cell_values, _ = get_function_state(function, analyze_code(code, code.co_filename))
-    return bool(find_imported_names(code, None)) or any(
+    values = (*global_values.values(), *cell_values.values())
+    return [value for value in values if value is not np and value is not math]
+
+
+def _is_pure(function: object) -> bool:
+    """A new call then has the same result."""
+    return type(function) is FunctionType and not _list_variables(function) and is_stateless(function)
+
+
+def _names_library(function: object) -> bool:
+    """Return whether function uses an installed module other than NumPy and math."""
+    if type(function) is not FunctionType or find_imported_names(function.__code__, None):
+        return True
+    return any(
         is_installed_module(value.__name__ if type(value) is ModuleType else getattr(value, "__module__", ""))
-        for value in (*global_values.values(), *cell_values.values())
-        if value is not np and value is not math and (callable(value) or type(value) is ModuleType)
+        for value in _list_variables(function)
+        if callable(value) or type(value) is ModuleType
     )
 
 
-def select_sent_entries(cached_function: Any) -> list[Entry]:
-    """Return the entries with their results, or with an UnsentResult or a RepeatedCall in place of one."""
+def select_sent_entries(cached_function: Any, known_ids: Container[int] = ()) -> list[Entry]:
+    """A result may be an UnsentResult or a RepeatedCall. Tasks have their own objects for known_ids."""
     entries = read_cache_entries(cached_function) if get_task_scope() is None else []
+    if entries and _is_pure(cached_function.__wrapped__):
+        entries = [entry for entry in entries if type(entry[2]) not in SCALAR_TYPES]
     if entries and _names_library(cached_function.__wrapped__):
         entries = [
             (arguments, keywords, RepeatedCall(result) if _is_marker(result) else result)
             for arguments, keywords, result in entries
         ]
-    if measure_pickle(entries) <= MAX_SENT_BYTES:
+    if measure_pickle(entries, known_ids) <= MAX_SENT_BYTES:
         return entries
     sent_entries, remaining_bytes = list[Entry](), float(MAX_SENT_BYTES)
     for arguments, keywords, result in entries:
-        if (byte_count := measure_pickle((arguments, keywords, result))) <= remaining_bytes:
+        if (byte_count := measure_pickle((arguments, keywords, result), known_ids)) <= remaining_bytes:
             remaining_bytes -= byte_count
             sent_entries.append((arguments, keywords, result))
-        elif measure_pickle((arguments, keywords)) < math.inf:  # No task has the client's handle to pass.
+        elif measure_pickle((arguments, keywords), known_ids) < math.inf:  # Or no task has the arguments.
             sent_entries.append((arguments, keywords, UnsentResult(compute_fingerprint(result))))
     return sent_entries
 
@@ -128,19 +141,17 @@ def fill_cache(cached_function: Any, state: tuple[list[Entry], dict[str, Any]]) 
             get_results(*entry[0], **entry[1]).append(entry[2])
         if not (results := get_results(*arguments, **keywords)):
             return function(*arguments, **keywords)
-        if type(results[0]) is RepeatedCall:
-            function(*arguments, **keywords)
-            return results.pop().result
-        if type(results[0]) is not UnsentResult:
+        if type(sent := results[0]) not in (RepeatedCall, UnsentResult):
             return results.pop()
-        if compute_fingerprint(result := function(*arguments, **keywords)) != results[0].fingerprint:
+        result = function(*arguments, **keywords)
+        if type(sent) is UnsentResult and compute_fingerprint(result) != sent.fingerprint:
             raise RuntimeError(
                 f"{function.__qualname__} returned another value in a task than the client has cached, which "
                 f"cannot be pickled in MAX_SENT_BYTES={MAX_SENT_BYTES}. Call its cache_clear() before the "
                 "launch, or pass the part that the function needs as an argument"
             )
         results.clear()
-        return result
+        return result if type(sent) is UnsentResult else sent.result
 
     def clear_cache() -> None:
         entries.clear()

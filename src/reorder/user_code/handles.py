@@ -7,6 +7,7 @@ import pickle
 import re
 import sys
 import threading
+from collections.abc import Container
 from contextlib import suppress
 from contextvars import ContextVar
 from traceback import walk_stack
@@ -14,9 +15,11 @@ from types import CodeType, GeneratorType
 from typing import Any
 
 import cloudpickle
+import numpy as np
 from xxhash import xxh3_128
 
 from reorder.user_code.captures import check_capturable
+from reorder.user_code.object_graph import SCALAR_TYPES
 from reorder.user_code.reductions import reduce_standard_object
 from reorder.user_code.user_modules import (
     get_filename,
@@ -25,8 +28,8 @@ from reorder.user_code.user_modules import (
     is_installed_path,
     is_user_code,
 )
+from reorder.user_code.value_identity import identify_value
 
-MAX_DESCRIBED_DEPTH = 3
 _PATH_ATTRIBUTES = ("filepath", "filename", "name", "_name")
 """An open file or library is compared by its path."""
 
@@ -34,7 +37,8 @@ _PATH_ATTRIBUTES = ("filepath", "filename", "name", "_name")
 class TrialPickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Counts the bytes of a pickle without keeping or copying them, and skips the user's code."""
 
-    def __init__(self) -> None:
+    def __init__(self, known_ids: Container[int] = ()) -> None:
+        self._known_ids = known_ids
         self.byte_count = 0
         self.buffers: list[pickle.PickleBuffer] = []
         super().__init__(self, protocol=5, buffer_callback=self.buffers.append)
@@ -43,20 +47,20 @@ class TrialPickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.byte_count += memoryview(data).nbytes
 
     def reducer_override(self, value: Any) -> Any:
+        if is_user_code(value) or id(value) in self._known_ids:
+            return tuple, ()
         check_capturable(value)
         is_quantity = get_package_name(str(type(value).__module__)) == "pint"  # It would lose its registry.
         if is_quantity or type(value) is object or issubclass(type(value), io.IOBase):
             raise pickle.PicklingError(f"a copy of a {type(value).__name__} would not be equivalent")
-        if is_user_code(value):
-            return tuple, ()
         reduction = reduce_standard_object(value)
         return super().reducer_override(value) if reduction is NotImplemented else reduction
 
 
-def measure_pickle(value: object) -> float:
+def measure_pickle(value: object, known_ids: Container[int] = ()) -> float:
     """Return its length in bytes, or infinity if value holds a handle."""
     try:
-        (pickler := TrialPickler()).dump(value)
+        (pickler := TrialPickler(known_ids)).dump(value)
     except Exception:
         return float("inf")
     return pickler.byte_count + sum(item.raw().nbytes for item in pickler.buffers)
@@ -71,9 +75,9 @@ def list_contents(value: object) -> list[Any]:
         state = [frame.f_lasti, *frame.f_locals.values()] if frame else []
         return [code.co_qualname, *(item for item in code.co_consts if type(item) is not CodeType), *state]
     if (sqlite3 := get_imported_module("sqlite3")) and isinstance(value, sqlite3.Connection):
-        with suppress(sqlite3.Error):  # The connection is closed.
-            databases = sqlite3.Cursor(value).execute("PRAGMA database_list").fetchall()
-            return [os.fsdecode(path) if path else "".join(value.iterdump()) for *_, path in databases[:1]]
+        with suppress(sqlite3.Error):  # The connection is closed, or its database is empty.
+            paths = [row[2] for row in sqlite3.Cursor(value).execute("PRAGMA database_list") if row[2]]
+            return list(map(os.fsdecode, paths)) or [value.serialize()]
     for name in () if is_user_code(type(value)) else _PATH_ATTRIBUTES:
         with suppress(Exception):
             path = getattr(value, name)
@@ -88,26 +92,33 @@ def list_contents(value: object) -> list[Any]:
 
 def is_assigned_by_program(module_name: str, name: str) -> bool:
     """Return whether any code of the user, other than the top level of its module, assigns that global."""
-    filenames = {get_filename(module) for module in list(sys.modules.values()) if is_user_code(module)}
-    filenames.update(list(linecache.cache), [frame.f_code.co_filename for frame, _ in walk_stack(None)])
+    module, modules = sys.modules[module_name], list(filter(is_user_code, list(sys.modules.values())))
+    codes = [frame.f_code for frame, _ in walk_stack(None) if not is_installed_path(frame.f_code.co_filename)]
+    aliases = {key for item in modules for key, value in list(vars(item).items()) if value is module}
+    aliases.update([module_name.rpartition(".")[2]], *[code.co_varnames + code.co_cellvars for code in codes])
+    pattern = re.compile(rf"""(\w+)(?:\.{re.escape(name)}\s*=[^=]|,\s*["']{re.escape(name)}["']\s*,)""")
+    filenames = {*map(get_filename, modules), *list(linecache.cache), *(code.co_filename for code in codes)}
     texts = {item: "".join(linecache.getlines(item)) for item in filenames if not is_installed_path(item)}
-    own_text, name = texts.get(get_filename(sys.modules[module_name]), ""), re.escape(name)
-    pattern = re.compile(rf"""(?<!self)\.{name}\s*=[^=]|(setattr|patch\.object)\(.*["']{name}["']""")
-    return bool(re.search(rf"(?m)^\s*global\b.*\b{name}\b", own_text)) or any(
-        name in text and pattern.search(text) for text in texts.values()
+    owners = {owner for text in texts.values() if name in text for owner in pattern.findall(text)}
+    own_text = texts.get(get_filename(module), "")
+    return bool(
+        owners & aliases - {"self"} or re.search(rf"(?m)^\s*global\b.*\b{re.escape(name)}\b", own_text)
     )
 
 
-def compute_fingerprint(value: Any, depth: int = 0) -> bytes:
-    """Return a digest of the type, the array buffers and the contents of value, equal in all processes."""
-    hasher, pickler = xxh3_128(type(value).__qualname__.encode()), TrialPickler()
-    if isinstance(value, int | float | complex | str | bytes | bytearray):
-        hasher.update(pickle.dumps(value) if type(value).__module__ == "builtins" else repr(value).encode())
-    elif depth < MAX_DESCRIBED_DEPTH and (parts := list_contents(value)):
-        hasher.update(b"".join(compute_fingerprint(part, depth + 1) for part in parts))
+def compute_fingerprint(value: Any, ancestor_ids: tuple[int, ...] = ()) -> bytes:
+    """Return a digest that is equal in all processes. Of a library's object, only the array buffers count."""
+    hasher = xxh3_128(type(value).__qualname__.encode())
+    if type(value) in SCALAR_TYPES or type(value) in (bytearray, np.ndarray) or isinstance(value, np.generic):
+        hasher.update(identify_value(value).encode())
+    elif isinstance(value, set | frozenset):
+        hasher.update(b"".join(sorted(map(compute_fingerprint, value))))
+    elif parts := list_contents(value):
+        for part in () if id(value) in ancestor_ids else parts:
+            hasher.update(compute_fingerprint(part, (*ancestor_ids, id(value))))
     else:
         with suppress(Exception):
-            pickler.dump(getattr(value, "magnitude", value))
+            (pickler := TrialPickler()).dump(getattr(value, "magnitude", value))
             for buffer in pickler.buffers:
                 hasher.update(buffer.raw())
     return hasher.digest()

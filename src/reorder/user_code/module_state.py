@@ -27,7 +27,7 @@ from reorder.user_code.cache_entries import fill_cache, select_sent_entries
 from reorder.user_code.captures import check_capturable
 from reorder.user_code.code_facts import analyze_code, get_function_state
 from reorder.user_code.code_loading import create_function, set_function_state
-from reorder.user_code.handles import MAX_DESCRIBED_DEPTH, is_assigned_by_program, list_contents
+from reorder.user_code.handles import is_assigned_by_program, list_contents
 from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE
 from reorder.user_code.random_streams import GENERATOR_TYPES, reduce_generator
 from reorder.user_code.reductions import (
@@ -134,12 +134,17 @@ def _pickle_state(
 
 
 def capture_modules(names: Collection[str]) -> dict[str, ModuleState]:
-    locations: Locations = {}
+    locations, all_locations = Locations(), locate_module_objects(names)
     dump, states = partial(_pickle_state, names, locations, True), {name: ModuleState() for name in names}
     for name in names:
         for path, value in _list_items(sys.modules[name]):
-            item = select_sent_entries(value) if path[-1] == _ENTRIES_NAME else value
-            state = states[name][path] = _capture_item(item, dump)
+            if path[-1] == _ENTRIES_NAME:  # An entry may refer to a later global.
+                entries = select_sent_entries(value, all_locations)
+                states[name][path] = _capture_item(
+                    entries, partial(_pickle_state, names, all_locations, True)
+                )
+                continue
+            state = states[name][path] = _capture_item(value, dump)
             is_opaque = len(path) == 1 and str(state.fingerprint).endswith("[]")
             if is_opaque and is_assigned_by_program(name, path[0]):
                 states[name][path] = ItemState("It cannot be compared with the value of the source.", None)
@@ -241,12 +246,14 @@ def _assign_item(owner: Any, name: str, value: Any) -> None:
         setattr(owner, name, value)
 
 
-def _capture_item(value: object, dump: Callable[[object], bytes], depth: int = 0) -> ItemState:
+def _capture_item(
+    value: object, dump: Callable[[object], bytes], ancestor_ids: tuple[int, ...] = ()
+) -> ItemState:
     try:
         data = dump(value)
     except Exception:
-        parts = list_contents(value) if depth < MAX_DESCRIBED_DEPTH else []
-        fingerprints = [_capture_item(part, dump, depth + 1).fingerprint for part in parts]
+        parts = [] if id(value) in ancestor_ids else list_contents(value)
+        fingerprints = [_capture_item(part, dump, (*ancestor_ids, id(value))).fingerprint for part in parts]
         return ItemState(f"{type(value).__qualname__}{fingerprints}", None)
     return ItemState(xxh3_128_intdigest(data), data if len(data) <= MAX_MODULE_STATE_BYTES else None)
 
