@@ -6,9 +6,7 @@ import subprocess
 import sys
 import time
 from contextlib import contextmanager, suppress
-from email.utils import formatdate
 from functools import partial
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -16,7 +14,7 @@ import xarray as xr
 import zarr
 
 import reorder as ro
-from reorder.files import generated_responses, remote_rasters
+from reorder.files import remote_rasters
 from reorder.files.gdal_options import load_gdal
 from reorder.primitives.expressions import iterate_leaves
 from reorder.xarray.compat import readers
@@ -180,18 +178,6 @@ def test_time_of_a_generated_netcdf_file_is_no_version(tmp_path, server_url):
         assert opened.max().item() == 1
 
 
-def test_time_of_a_slowly_generated_raster_is_no_version(monkeypatch):
-    def read_headers(_):
-        durations.append(60)
-        return {"last-modified": formatdate(sum(durations) - 60), "date": formatdate(sum(durations))}
-
-    durations = [10**9]
-    clock = SimpleNamespace(monotonic=lambda: sum(durations), sleep=durations.append)
-    monkeypatch.setattr(generated_responses, "time", clock)
-    monkeypatch.setattr(remote_rasters, "_read_headers", read_headers)
-    assert not remote_rasters._read_opened_version("/vsicurl/a.tif")
-
-
 @pytest.mark.parametrize(
     ("name", "module", "function_name"),
     [("a.tif", remote_rasters, "_read_headers"), ("a.nc#mode=bytes", readers, "_read_object_info")],
@@ -275,31 +261,29 @@ def test_failed_sidecar_request_of_an_opener_unmasks_no_value(tmp_path, server_u
         assert_masked_during_outage(opened, tmp_path / "a.tif.msk.outage")
 
 
-@pytest.mark.parametrize(
-    "is_versioned",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="8 sources are checked")
-        ),
-    ],
-)
-def test_failed_sidecar_request_of_a_vrt_unmasks_no_value(tmp_path, server_url, monkeypatch, is_versioned):
-    if not is_versioned:
-        monkeypatch.setattr(remote_rasters, "MAX_FULLY_VERSIONED_FILES", 0)
-        monkeypatch.setattr(remote_rasters, "MAX_VERSIONED_FILES", 0)
+@pytest.mark.parametrize("is_only_source", [True, False])
+def test_failed_sidecar_request_of_a_vrt_unmasks_no_value(tmp_path, server_url, is_only_source):
+    """The other sources overflow GDAL's pool of 100 open datasets, which evicts the first."""
     write_constant_file(tmp_path / "a.tif", 1)
     write_mask_file(tmp_path / "a.tif")
+    names = ["a.tif"] + [f"{index}.tif" for index in range(0 if is_only_source else 104)]
+    write_constant_file(tmp_path / "empty.tif", 0)
+    for name in names[1:]:
+        shutil.copy(tmp_path / "empty.tif", tmp_path / name)
+    template = (
+        "<ComplexSource><SourceFilename>/vsicurl/{}/{}</SourceFilename><UseMaskBand>true</UseMaskBand>"
+        '<SrcRect xOff="0" yOff="0" xSize="4" ySize="4"/><DstRect xOff="{}" yOff="0" xSize="4" ySize="4"/>'
+        "</ComplexSource>"
+    )
+    sources = "".join(template.format(server_url, name, 512 * index) for index, name in enumerate(names))
     (tmp_path / "a.vrt").write_text(
-        '<VRTDataset rasterXSize="4" rasterYSize="4"><VRTRasterBand dataType="Byte" band="1">'
-        f"<NoDataValue>0</NoDataValue><ComplexSource><SourceFilename>/vsicurl/{server_url}/a.tif"
-        "</SourceFilename><UseMaskBand>true</UseMaskBand></ComplexSource></VRTRasterBand></VRTDataset>"
+        f'<VRTDataset rasterXSize="{512 * len(names)}" rasterYSize="4"><VRTRasterBand dataType="Byte">'
+        f"<NoDataValue>0</NoDataValue>{sources}</VRTRasterBand></VRTDataset>"
     )
     with sys.modules["rioxarray"].open_rasterio(tmp_path / "a.vrt", masked=True, chunks={"y": 4}) as opened:
         assert_masked_during_outage(opened, tmp_path / "outage.msk")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a read in the client is not pinned")
 def test_replaced_raster_with_an_opener_is_detected_without_chunks(tmp_path, server_url):
     write_constant_file(tmp_path / "a.tif", 1)
     opener = pytest.importorskip("fsspec").filesystem("http")
@@ -405,7 +389,24 @@ def test_mirror_may_have_another_etag(tmp_path, server_url):
         assert opened.max().item() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="each read asks the server for the version")
+@pytest.mark.parametrize("chunks", [None, {}])
+def test_mirror_of_a_raster_may_have_another_etag(tmp_path, server_url, chunks):
+    engine = write_constant_file(tmp_path / "a.tif", 1)
+    with xr.open_dataarray(f"{server_url}/a.tif", engine=engine, chunks=chunks, cache=False) as opened:
+        assert opened.min().item() == 1
+        (tmp_path / "mirror").touch()
+        assert opened.max().item() == 1
+
+
+def test_raster_that_the_client_has_read_is_pinned_for_tasks(tmp_path, server_url):
+    engine = write_constant_file(tmp_path / "a.tif", 1)
+    with xr.open_dataarray(f"{server_url}/a.tif", engine=engine) as opened:
+        assert opened[0, 1, 1].item() == 1
+        write_constant_file(tmp_path / "a.tif", 2)
+        with pytest.raises(ro.SourceChangedError):
+            opened.chunk().max().item()
+
+
 def test_cached_raster_is_read_during_an_outage(tmp_path, server_url):
     write_constant_file(tmp_path / "a.tif", 1)
     options = {"target_protocol": "http", "cache_storage": str(tmp_path / "cache")}
@@ -415,7 +416,6 @@ def test_cached_raster_is_read_during_an_outage(tmp_path, server_url):
         assert opened.max().item() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=ro.SourceChangedError, reason="the cache counts as an input directory")
 def test_raster_is_read_through_a_block_cache(tmp_path, server_url):
     write_constant_file(tmp_path / "a.tif", 1)
     options = {"target_protocol": "http", "cache_storage": str(tmp_path / "cache")}

@@ -1,13 +1,15 @@
 """GDAL ignores a failed request for the mask file of a remote raster."""
 
 import warnings
-from contextlib import suppress
+import zipfile
+from contextlib import ExitStack, suppress
 
 import numpy as np
 import pytest
+import xarray as xr
 
 import reorder as ro
-from reorder.files import remote_rasters
+from reorder.files import raster_masks
 from tests.integration.test_http_versions import SERVER_PROGRAM, start_server
 
 rasterio = pytest.importorskip("rasterio")
@@ -24,7 +26,7 @@ SIZE = 1024
 IS_VALID = np.random.default_rng(0).random((SIZE, SIZE)) < 0.5
 CHUNKS = {"y": SIZE}
 FAULT_INJECTION = """
-    if path.suffix == ".msk" and (fault := Path("failing_requests")).exists():
+    if path.suffix in (".msk", ".xml") and (fault := Path(f"failing_requests{path.suffix}")).exists():
         start, stop = map(int, fault.read_text().split())
         fault.write_text(f"{start - 1} {stop - 1}")
         if start <= 0 < stop:
@@ -99,7 +101,7 @@ def test_outage_of_a_source_mask_unmasks_no_value(tmp_path, server_url, form, ch
 @pytest.mark.parametrize("request_index", [3, 4, 5])
 def test_outage_that_begins_during_a_read_unmasks_no_value(tmp_path, server_url, request_index, chunks):
     with open_masked(create_raster(tmp_path, server_url, "vrt"), chunks) as opened:
-        assert_mask_survives_fault(opened, tmp_path / "failing_requests", f"{request_index} 100000")
+        assert_mask_survives_fault(opened, tmp_path / "failing_requests.msk", f"{request_index} 100000")
 
 
 def test_raster_that_the_client_reopens_during_an_outage_keeps_its_mask(tmp_path, server_url):
@@ -110,6 +112,7 @@ def test_raster_that_the_client_reopens_during_an_outage_keeps_its_mask(tmp_path
 
 def test_replaced_source_of_an_unchunked_nested_vrt_is_detected(tmp_path, server_url):
     with open_masked(create_raster(tmp_path, server_url, "nested"), None) as opened:
+        assert opened.max().item() == 1
         write_masked_raster(tmp_path / "a.tif", 2)
         with pytest.raises(ro.SourceChangedError):
             opened.load()
@@ -125,7 +128,6 @@ def test_open_vrt_is_read_after_the_environment_with_its_credentials(tmp_path, s
         np.testing.assert_array_equal(opened.values, expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="GDAL reports the mask file as absent")
 def test_outage_at_the_opening_unmasks_no_value(tmp_path, server_url):
     name = create_raster(tmp_path, server_url, "tiff")
     (tmp_path / "a.tif.msk.outage").touch()
@@ -139,16 +141,14 @@ def test_failed_range_requests_change_no_mask(tmp_path, server_url, chunks):
         assert_mask_survives_fault(opened, tmp_path / "range_outage")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="GDAL caches no failed streaming request")
 def test_one_failed_streaming_request_unmasks_no_value(tmp_path, server_url):
     name = create_raster(tmp_path, server_url, "streaming")
     for request_index in range(6):
         with open_masked(name, CHUNKS) as opened:
             fault_text = f"{request_index} {request_index + 1}"
-            assert_mask_survives_fault(opened, tmp_path / "failing_requests", fault_text)
+            assert_mask_survives_fault(opened, tmp_path / "failing_requests.msk", fault_text)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another Env may lack the credentials")
 def test_outage_in_another_environment_unmasks_no_value(tmp_path, server_url):
     with rasterio.Env(GDAL_HTTP_USERPWD="user:password"):
         opened = open_masked(create_raster(tmp_path, server_url, "vrt"), None)
@@ -158,13 +158,18 @@ def test_outage_in_another_environment_unmasks_no_value(tmp_path, server_url):
 
 def test_mask_comparison_opens_no_streaming_handle(tmp_path, server_url, monkeypatch):
     """Its unfinished request would deadlock a server with few workers."""
-    names, closing = [], remote_rasters.closing
+    open_names, read_file = [], raster_masks._read_vsi_file
     monkeypatch.setattr(
-        remote_rasters, "closing", lambda source: names.append(source.name) or closing(source)
+        raster_masks,
+        "_read_vsi_file",
+        lambda *args: open_names.append(list(raster_masks.list_open_datasets().values())) or read_file(*args),
     )
-    with open_masked(create_raster(tmp_path, server_url, "streaming"), None) as opened:
+    path = create_raster(tmp_path, server_url, "streaming")
+    (tmp_path / "a.tif.msk").unlink()
+    with open_masked(path, None) as opened:
         opened.load()
-    assert set(names) == {f"/vsicurl/{server_url}/a.tif"}
+    assert open_names
+    assert not [name for names in open_names for name in names if server_url in name]
 
 
 def test_nested_vrt_without_geotransform_emits_no_warning(tmp_path):
@@ -244,14 +249,12 @@ def test_outage_of_an_indirect_source_unmasks_no_value(tmp_path, server_url, tem
         *INDIRECT_NAMES,
         "{}/a.tif",
         "GTIFF_DIR:1:/vsicurl/{}/a.tif",
-        pytest.param(
-            "DERIVED_SUBDATASET:AMPLITUDE:/vsicurl/{}/a.tif",
-            marks=pytest.mark.xfail(strict=True, reason="each driver has its own syntax for subdatasets"),
-        ),
+        "DERIVED_SUBDATASET:AMPLITUDE:/vsicurl/{}/a.tif",
     ],
 )
 def test_replaced_indirect_source_is_detected(tmp_path, server_url, template, chunks):
     with open_masked(create_indirect_vrt(tmp_path, server_url, template), chunks) as opened:
+        assert opened.max().item() == 1
         write_masked_raster(tmp_path / "a.tif", 2)
         with pytest.raises(ro.SourceChangedError):
             opened.sum().item()
@@ -264,7 +267,6 @@ def test_outage_after_a_default_environment_unmasks_no_value(tmp_path, server_ur
         assert_mask_survives_fault(opened, tmp_path / "a.tif.msk.outage")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the comparison needs range requests")
 def test_outage_of_a_server_without_ranges_unmasks_no_value(tmp_path):
     removal = '\n    request.environ.pop("HTTP_RANGE", None)\n    response = send_file('
     with (
@@ -272,3 +274,75 @@ def test_outage_of_a_server_without_ranges_unmasks_no_value(tmp_path):
         open_masked(create_raster(tmp_path, url, "streaming"), CHUNKS) as opened,
     ):
         assert_mask_survives_fault(opened, tmp_path / "a.tif.msk.outage")
+
+
+@pytest.mark.parametrize("has_opener", [False, True])
+@pytest.mark.parametrize("suffix", [".msk", ".xml"])
+def test_one_failed_request_at_the_opening_unmasks_no_value(tmp_path, server_url, suffix, has_opener):
+    write_masked_raster(tmp_path / "a.tif")
+    if suffix == ".xml":
+        (tmp_path / "a.tif.msk").unlink()
+        write_nodata_sidecar(tmp_path, 1)
+    options = {"opener": pytest.importorskip("fsspec").filesystem("http")} if has_opener else {}
+    counts = set()
+    for request_index in [*range(6), 1000]:
+        (tmp_path / f"failing_requests{suffix}").write_text(f"{request_index} {request_index + 1}")
+        try:
+            with rioxarray.open_rasterio(f"{server_url}/a.tif", masked=True, **options) as opened:
+                counts.add(opened.count().item())
+        except OSError:
+            assert request_index < 1000
+    assert counts == {IS_VALID.sum() if suffix == ".msk" else 0}
+
+
+@pytest.mark.parametrize("response", ["status=403", '"<html>Not found</html>"', "status=500"])
+def test_answer_for_an_absent_sidecar_file(tmp_path, response):
+    write_masked_raster(tmp_path / "a.tif")
+    (tmp_path / "a.tif.msk").unlink()
+    with start_server(SERVER_PROGRAM.replace("status=404", response), tmp_path) as url, ExitStack() as stack:
+        if response == "status=500":
+            with pytest.raises(OSError, match=r"cannot verify the mask.*500.*EMPTY_DIR"):
+                open_masked(f"{url}/a.tif", None)
+            stack.enter_context(rasterio.Env(GDAL_DISABLE_READDIR_ON_OPEN="EMPTY_DIR"))
+        opened = stack.enter_context(open_masked(f"{url}/a.tif", CHUNKS))
+        assert opened.count().item() == IS_VALID.size
+
+
+def test_source_below_a_vrt_without_its_suffix_is_checked(tmp_path, server_url):
+    write_masked_raster(tmp_path / "a.tif")
+    inner_path = write_vrt(tmp_path / "inner.xml", f"/vsicurl/{server_url}/a.tif")
+    with open_masked(write_vrt(tmp_path / "a.vrt", inner_path, uses_mask=False), CHUNKS) as opened:
+        assert_mask_survives_fault(opened, tmp_path / "a.tif.msk.outage")
+        write_masked_raster(tmp_path / "a.tif", 2)
+        with pytest.raises(ro.SourceChangedError):
+            opened.sum().item()
+
+
+@pytest.mark.parametrize("has_mask_file", [False, True])
+@pytest.mark.parametrize("form", ["open", "fsspec", "file_system", "zipfile"])
+def test_local_opener_keeps_the_mask(tmp_path, form, has_mask_file):
+    fsspec = pytest.importorskip("fsspec")
+    write_masked_raster(path := tmp_path / "a.tif")
+    if not has_mask_file:
+        (tmp_path / "a.tif.msk").unlink()
+    with zipfile.ZipFile(tmp_path / "a.zip", "w") as archive:
+        for item in tmp_path.glob("a.tif*"):
+            archive.write(item, item.name)
+    with zipfile.ZipFile(tmp_path / "a.zip") as archive:
+        openers = {"open": open, "fsspec": fsspec.open, "file_system": fsspec.filesystem("file")}
+        name, opener = ("a.tif", archive.open) if form == "zipfile" else (str(path), openers[form])
+        with rioxarray.open_rasterio(name, opener=opener, masked=True) as opened:
+            assert opened.count().item() == (IS_VALID.sum() if has_mask_file else IS_VALID.size)
+
+
+def test_selections_in_the_client_match_a_local_raster(tmp_path, server_url):
+    name = create_raster(tmp_path, server_url, "tiff")
+    points = xr.DataArray([900, 3, 300], dims="point")
+    with open_masked(name, None) as remote, open_masked(tmp_path / "a.tif", None) as local:
+        for key in [
+            (0, 5, 7),
+            (..., slice(None, None, -3), [700, 2]),
+            (0, points, points),
+            (slice(1), slice(0)),
+        ]:
+            xr.testing.assert_equal(remote[key].load(), local[key].load())

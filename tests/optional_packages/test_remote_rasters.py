@@ -146,19 +146,7 @@ def test_replaced_archive_is_detected(cluster, options, tmp_path, template):
         earlier.max().item()
 
 
-@pytest.mark.parametrize(
-    ("source_count", "index"),
-    [
-        (9, 8),
-        (64, 63),
-        (65, 7),
-        pytest.param(
-            65,
-            8,
-            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="8 are versioned"),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("source_count", "index"), [(9, 8), (64, 63), (65, 7), (65, 8)])
 def test_replaced_source_of_a_vrt_is_detected(raster_url, upload_raster, tmp_path, source_count, index):
     urls, bands = [raster_url.replace("first", str(number)) for number in range(source_count)], []
     for url in urls:
@@ -168,6 +156,7 @@ def test_replaced_source_of_a_vrt_is_detected(raster_url, upload_raster, tmp_pat
     document = f'<VRTDataset rasterXSize="40" rasterYSize="40">{"".join(bands)}</VRTDataset>'
     (path := tmp_path / "a.vrt").write_text(document)
     raster = rioxarray.open_rasterio(path).chunk()
+    assert raster.min().item() == 1
     upload_raster(make_raster(2), urls[index])
     with pytest.raises(ro.SourceChangedError):
         raster.max().item()

@@ -87,7 +87,7 @@ class ReaderIdentity(NamedTuple):
                     )
                 stack.enter_context(contextlib.chdir(self.directory))
             if self.remote_raster is not None:
-                stack.enter_context(self.remote_raster.check_read(self.token))
+                stack.enter_context(self.remote_raster.check_versions_afterwards())
             if self.change_thresholds:
                 _install_audit_hook()
                 stack.callback(self._check_opened_files, opened_paths := set[str]())
@@ -137,7 +137,10 @@ class _NameCollector(cloudpickle.Pickler):  # type: ignore[misc]
             self.names.add(os.fsdecode(value).removeprefix("file://"))
             return 0
         # The names in code are not inputs of the reader, and the elements of an array are no names.
-        return 0 if isinstance(value, type | np.ndarray) else None
+        if isinstance(value, type | np.ndarray):
+            return 0
+        # The directory of a cache of fsspec changes with each download.
+        return 0 if any(base.__name__ == "CachingFileSystem" for base in type(value).__mro__) else None
 
 
 def _find_paths(name: str) -> list[str]:
@@ -154,7 +157,7 @@ def list_raster_files(dataset: Any, visited: set[str]) -> set[str]:
     names = set(dataset.files) - visited
     visited |= names
     for name in names:
-        if is_vrt_name(name) and name != dataset.name:
+        if name != dataset.name and is_vrt_name(name):
             with contextlib.suppress(OSError), open_source(name) as source:
                 list_raster_files(source, visited)
     return visited
@@ -168,11 +171,11 @@ def _get_max_entry_count(directory: str) -> float:
 def identify_reader(reader: object) -> ReaderIdentity:
     """Fingerprint every file whose path is part of the state of reader, which must be picklable."""
     (collector := _NameCollector()).dump(reader)
-    remote_raster = None
+    remote_raster, token = None, secrets.token_bytes(16)
     if is_raster := type(reader).__module__.startswith("rioxarray."):
         raster_files = list_raster_files(dataset := vars(reader)["manager"].acquire(), set())
         collector.names |= raster_files
-        remote_raster = identify_remote_raster(dataset, [*dataset.files, *sorted(raster_files)])
+        remote_raster = identify_remote_raster(dataset, [*dataset.files, *sorted(raster_files)], token)
     names = sorted({path for name in collector.names for path in _find_paths(name)})
     files = list(dict.fromkeys(os.path.abspath(name) for name in names if os.path.isfile(name)))
     directories = {os.path.abspath(name) for name in names if os.path.isdir(name)} - {os.sep}
@@ -185,7 +188,6 @@ def identify_reader(reader: object) -> ReaderIdentity:
     paths = tuple(map(os.path.realpath, files))
     sidecar_paths = [path + suffix for path in files for suffix in _SIDECAR_SUFFIXES] if is_raster else []
     absent_paths = tuple(path for path in sidecar_paths if not os.path.exists(path))
-    token = secrets.token_bytes(16)
     return ReaderIdentity(token, fingerprints, paths, directory, thresholds, absent_paths, remote_raster)
 
 
@@ -227,11 +229,15 @@ class BackendSource:
         options = self.gdal_options + (self.gdal_credentials.options if self.gdal_credentials else ())
         with replacement, apply_gdal_options(options), self.identity.check_read():
             try:
-                values = np.asarray(self.reader[slices])
-                if self.identity.remote_raster is not None and self.manager is not None:
-                    self.identity.remote_raster.check_mask(self.manager)
+                if (raster := self.identity.remote_raster) is not None and self.manager is not None:
+                    values = raster.read_window(self.identity.token, self.manager, self._read_values, slices)
+                else:
+                    values = self._read_values(slices)
             finally:
                 if self.manager is not None:
                     self.manager.close()
         read_counter.add_bytes(values.nbytes)
         return values
+
+    def _read_values(self, slices: tuple[slice, ...]) -> NDArray[Any]:
+        return np.asarray(self.reader[slices])

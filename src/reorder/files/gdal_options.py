@@ -5,6 +5,7 @@ import os
 import re
 import sys
 from contextlib import AbstractContextManager, nullcontext
+from ctypes import POINTER, c_char_p, c_double, c_int, c_size_t, c_uint64, c_void_p
 from dataclasses import dataclass
 from functools import cache
 from importlib import import_module
@@ -20,6 +21,31 @@ _OPTION_PREFIXES = ("CPL", "GDAL", "OSR")
 _BUCKET_OPTIONS = {"AWS_NO_SIGN_REQUEST", "AWS_REQUEST_PAYER", "AZURE_NO_SIGN_REQUEST", "GS_NO_SIGN_REQUEST"}
 _RESOURCE_OPTIONS = {"GDAL_CACHEMAX", "GDAL_NUM_THREADS"}
 """Outside a rasterio.Env, these describe the host of the client."""
+_STRING_LIST = POINTER(c_char_p)
+_SIGNATURES: dict[str, tuple[Any, ...]] = {
+    "CPLGetConfigOption": (c_char_p, c_char_p, c_char_p),
+    "CPLGetConfigOptions": (_STRING_LIST,),
+    "CPLGetLastErrorMsg": (c_char_p,),
+    "CPLGetThreadLocalConfigOptions": (_STRING_LIST,),
+    "GDALGetDatasetDriver": (c_void_p, c_void_p),
+    "GDALGetDescription": (c_char_p, c_void_p),
+    "GDALGetDriverByName": (c_void_p, c_char_p),
+    "GDALGetMaskFlags": (c_int, c_void_p),
+    "GDALGetRasterBand": (c_void_p, c_void_p, c_int),
+    "GDALGetRasterCount": (c_int, c_void_p),
+    "GDALGetRasterNoDataValue": (c_double, c_void_p, c_void_p),
+    "VSIFCloseL": (c_int, c_void_p),
+    "VSIFOpenExL": (c_void_p, c_char_p, c_char_p, c_int),
+    "VSIFOpenL": (c_void_p, c_char_p, c_char_p),
+    "VSIFReadL": (c_size_t, c_void_p, c_size_t, c_size_t, c_void_p),
+    "VSIFSeekL": (c_int, c_void_p, c_uint64, c_int),
+    "VSIFTellL": (c_uint64, c_void_p),
+    "VSIFWriteL": (c_size_t, c_void_p, c_size_t, c_size_t, c_void_p),
+    "VSIGetFileMetadata": (_STRING_LIST, c_char_p, c_char_p, c_void_p),
+    "VSIGetLastErrorMsg": (c_char_p,),
+    "VSIGetPathSpecificOption": (c_char_p, c_char_p, c_char_p, c_char_p),
+}
+"""The result type and the argument types of each function."""
 
 
 @dataclass(frozen=True, repr=False)
@@ -89,17 +115,19 @@ def consume_string_list(lines: Any) -> dict[str, str]:
     return {name: value for name, _, value in fields}
 
 
+def get_gdal_option(path: str, name: str, default: str) -> str:
+    """Return the value that applies to path, in upper case."""
+    value: bytes = (
+        load_gdal().VSIGetPathSpecificOption(path.encode(), name.encode(), None) or default.encode()
+    )
+    return value.decode(errors="replace").upper()
+
+
 @cache
-def load_gdal() -> ctypes.CDLL:
+def load_gdal(library_type: type[ctypes.CDLL] = ctypes.CDLL) -> ctypes.CDLL:
     """The symbols of an extension module include those of the GDAL that it links."""
-    gdal = ctypes.CDLL(import_module("rasterio._base").__file__)
-    gdal.VSIFOpenL.restype = ctypes.c_void_p
-    gdal.VSIFWriteL.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_size_t, ctypes.c_void_p]
-    gdal.VSIFWriteL.restype = ctypes.c_size_t
-    gdal.VSIFCloseL.argtypes = [ctypes.c_void_p]
-    gdal.CPLGetLastErrorMsg.restype = ctypes.c_char_p
-    gdal.CPLGetConfigOption.restype = ctypes.c_char_p
-    gdal.GDALGetDriverByName.restype = ctypes.c_void_p
-    for function in (gdal.VSIGetFileMetadata, gdal.CPLGetConfigOptions, gdal.CPLGetThreadLocalConfigOptions):
-        function.restype = ctypes.POINTER(ctypes.c_char_p)
+    gdal = library_type(import_module("rasterio._base").__file__)
+    for name, (result_type, *argument_types) in _SIGNATURES.items():
+        function = getattr(gdal, name)
+        function.restype, function.argtypes = result_type, argument_types
     return gdal

@@ -1,54 +1,70 @@
-"""The versions of rasters that GDAL reads from a server. GDAL caches their blocks without validating them."""
+"""Reads rasters whose files are not local. GDAL caches their blocks without validating them."""
 
-import html
+import os
 import posixpath
 import re
-from collections.abc import Collection, Iterable, Iterator, Mapping
-from contextlib import ExitStack, closing, contextmanager, suppress
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from functools import cache
 from importlib import import_module
 from typing import Any, NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
+
 from reorder.errors import SourceChangedError
-from reorder.files.gdal_options import consume_string_list, load_gdal
-from reorder.files.generated_responses import probe_response
+from reorder.files.gdal_options import consume_string_list, get_gdal_option, load_gdal
+from reorder.files.raster_masks import (
+    OPENER_PATTERN,
+    STREAMING_PATTERN,
+    iterate_new_datasets,
+    list_open_datasets,
+    read_mask_state,
+)
 from reorder.primitives.public_pickles import remove_credentials
 
-MAX_FULLY_VERSIONED_FILES = 64
-"""Each takes one request per read, and a VRT may have thousands of sources."""
-MAX_VERSIONED_FILES = 8
-"""Of a raster with more than MAX_FULLY_VERSIONED_FILES."""
-OPENER_PREFIX = "/vsiriopener"
-"""Of the name of a dataset that rasterio reads through opener=."""
+Slices = tuple[slice, ...]
+Headers = Mapping[str, str]
+
 _REMOTE_PATH_PATTERN = re.compile(r"/vsi(adls|az|curl|gs|oss|s3|swift)[/?]")
-_STREAMING_PATTERN = re.compile(r"^(/vsi\w+)_streaming")
 _ARCHIVE_PATTERN = re.compile(
     r"/vsi(?:gzip|tar|zip)(?:/\{|/)?(/vsi.*?\.(?:gz|tar|tgz|zip))(?:[/}]|$)", re.IGNORECASE
 )
-_MASK_USE_PATTERN = re.compile("MaskBand|VRTWarpedDataset")
-"""Matches the XML of a VRT. A warped one always applies the mask of its source."""
-_SOURCE_ELEMENT_PATTERN = re.compile(r"<SourceFilename.*?</\w+Source>", re.DOTALL)
+_DRIVER_PREFIX_PATTERN = re.compile(r'^\w+:(?:\w+:)*(?:"(/vsi.*)".*|(/vsi.*))')
+"""Matches names such as GTIFF_DIR:1:/vsis3/bucket/a.tif and NETCDF:"/vsis3/bucket/a.nc":t."""
+_URL_PATTERN = re.compile(r"(ftp|https?)://|/vsi(web)?hdfs/")
 _VRT_NAME_PATTERN = re.compile(r"^vrt://|\.vrt(\?|$)", re.IGNORECASE)
-_TIFF_PREFIX_PATTERN = re.compile(r"^GTIFF_(RAW|DIR(:off)?:\d+):", re.IGNORECASE)
+_UNLISTED_SOURCE_DRIVERS = ("GTI", "STACIT", "STACTA", "WCS", "WMS", "WMTS")
+"""Their local file describes sources that GDAL's list of files omits."""
 
-_cache_tokens: dict[str, bytes] = {}
-"""By path, the token of the opening for which this process has last cleared GDAL's cache."""
+_cache_validators: dict[bytes, object] = {}
+"""By the token of an opening, the validator of the bytes that GDAL has cached in this process."""
 
 
 def find_remote_file(name: str) -> str | None:
     """Return the path of the object that GDAL's name denotes, or of the archive that holds it."""
-    name = _TIFF_PREFIX_PATTERN.sub("", name)
+    name = _DRIVER_PREFIX_PATTERN.sub(r"\1\2", name)
     if name.startswith(("http://", "https://")):
         return f"/vsicurl/{name}"
     path = match[1] if (match := _ARCHIVE_PATTERN.match(name)) else name
-    path = _STREAMING_PATTERN.sub(r"\1", path)
+    path = STREAMING_PATTERN.sub(r"\1", path)
     return path if _REMOTE_PATH_PATTERN.match(path) else None
+
+
+def is_remote_name(name: str) -> bool:
+    return bool(find_remote_file(name) or OPENER_PATTERN.match(name))
 
 
 def clear_cache(paths: Iterable[str]) -> None:
     """The listing of the directory is cached too, and decides whether a raster and its sidecars exist."""
-    for prefix in {path if "?" in path else posixpath.dirname(path) for path in paths}:
-        load_gdal().VSICurlPartialClearCache(prefix.encode())
+    prefixes_by_server = defaultdict(list)
+    for path in paths:
+        prefixes_by_server[path.partition("://")[2].partition("/")[0], *path.split("/")[:3]].append(
+            path if "?" in path else posixpath.dirname(path)
+        )
+    for prefixes in prefixes_by_server.values():  # Each call scans the whole cache.
+        load_gdal().VSICurlPartialClearCache(os.path.commonprefix(prefixes).encode())  # noqa: RUF071
 
 
 def _read_headers(path: str) -> dict[str, str]:
@@ -57,45 +73,39 @@ def _read_headers(path: str) -> dict[str, str]:
     return {name.lower(): value for name, value in consume_string_list(lines).items()}
 
 
-def _get_version(headers: Mapping[str, str]) -> str:
-    """Return an empty string if the request failed, or the response has neither an ETag nor a time."""
+def _request_headers(url: str, paths: Collection[str]) -> dict[str, Headers]:
+    """Use the credentials with which rasterio opens url."""
+    add_credentials = import_module("rasterio.env").ensure_env_with_credentials
+    return add_credentials(lambda _: {path: _read_headers(path) for path in paths})(url) if paths else {}
+
+
+def _get_tag(headers: Headers) -> str:
     return headers.get("etag") or headers.get("last-modified", "")
 
 
-def _read_opened_version(path: str) -> str | None:
-    """Return None if the file has no version, and an empty string if two requests fail."""
-    headers, is_generated = probe_response(lambda: _read_headers(path) or _read_headers(path))
-    return None if is_generated or (headers and not _get_version(headers)) else _get_version(headers)
+def _get_size(headers: Headers) -> str:
+    return headers.get("content-range", headers.get("content-length", "")).rpartition("/")[2]
 
 
-def _read_versions(url: str, paths: Collection[str], options: Mapping[str, Any] | None) -> dict[str, str]:
-    """Use options, or, if a request fails with them, the credentials with which rasterio opens url."""
-
-    def request_versions(_: str) -> dict[str, str]:
-        return {path: _get_version(_read_headers(path)) for path in paths}
-
-    module = import_module("rasterio.env")
-    if options is not None:
-        with module.Env(module.DummySession()):
-            module.setenv(**options)  # The constructor refuses credentials as options.
-            if all((versions := request_versions(url)).values()):
-                return versions
-    return dict(module.ensure_env_with_credentials(request_versions)(url))
+def _get_validator(headers: Mapping[str, Headers]) -> object:
+    """Return a value that differs after a change, and may differ without one."""
+    return [_get_tag(fields) or object() for fields in headers.values()]
 
 
 def _describe_mask(dataset: Any) -> str:
     return repr((dataset.nodatavals, [sum(flags) for flags in dataset.mask_flag_enums]))
 
 
-def _describe_source_mask(source: Any) -> str:
-    """Omit nodata values that do not define the mask. A VRT has its own."""
-    nodata_flag = import_module("rasterio.enums").MaskFlags.nodata
-    bands = zip(source.nodatavals, source.mask_flag_enums, strict=True)
-    return repr([(value if nodata_flag in flags else None, sum(flags)) for value, flags in bands])
+def _describe_layout(dataset: Any) -> str:
+    return repr((dataset.height, dataset.width, dataset.dtypes, tuple(dataset.transform)))
 
 
 def is_vrt_name(name: str) -> bool:
-    return bool(_VRT_NAME_PATTERN.search(name))
+    if _VRT_NAME_PATTERN.search(name):
+        return True
+    with suppress(OSError), open(name, "rb", buffering=0) as file:
+        return b"<VRTDataset" in file.read(1024)
+    return False
 
 
 def _read_vrt_xml(dataset: Any, names: Iterable[str] = ()) -> str:
@@ -104,27 +114,12 @@ def _read_vrt_xml(dataset: Any, names: Iterable[str] = ()) -> str:
         return ""
     documents = ["=".join(item) for item in dataset.tags(ns="xml:VRT").items()]
     for name in filter(is_vrt_name, set(names) - {dataset.name}):
-        with suppress(OSError), open_source(name) as source:
-            documents.append(_read_vrt_xml(source))
+        try:
+            with open_source(name) as source:
+                documents.append(_read_vrt_xml(source))
+        except OSError:
+            documents.append("MaskBand")  # It may use masks.
     return "".join(documents)
-
-
-def _describe_source_masks(names: Iterable[str], xml: str) -> tuple[tuple[str, str], ...]:
-    """Describe the masks that the VRTs in xml can use, of those of names that have a sidecar file."""
-    if not _MASK_USE_PATTERN.search(xml):
-        return ()
-    elements = _SOURCE_ELEMENT_PATTERN.findall(xml)
-    mask_xml = html.unescape("".join(item for item in elements if "UseMaskBand" in item or ">mask" in item))
-    dataset_flag = import_module("rasterio.enums").MaskFlags.per_dataset
-    descriptions = []
-    for name in names:
-        with suppress(OSError), _open_mask_source(name) as source:
-            if source.driver == "VRT" or len(source.files) < 2:
-                continue
-            has_mask_band = any(dataset_flag in flags for flags in source.mask_flag_enums)
-            if has_mask_band or posixpath.basename(name.partition("?")[0]) in mask_xml:
-                descriptions.append((name, _describe_source_mask(source)))
-    return tuple(descriptions)
 
 
 @cache
@@ -141,77 +136,105 @@ def open_source(name: str) -> Any:
     return add_credentials(lambda _: _create_reader_class()(path, sharing=False))(name)
 
 
-def _open_mask_source(name: str) -> Any:
-    """A streaming handle occupies a worker of the server, so uncached range requests replace it."""
-    if (path := _STREAMING_PATTERN.sub(r"\1", name)) != name:
-        clear_cache([path])
-    return open_source(path)
+@contextmanager
+def apply_environment(options: Mapping[str, Any]) -> Iterator[None]:
+    module = import_module("rasterio.env")
+    with module.Env(module.DummySession()):
+        module.setenv(**options)  # The constructor refuses credentials as options.
+        yield
+
+
+def get_opener(manager: Any) -> Any:
+    """Return the opener argument of rasterio.open that a file manager holds, or None."""
+    return (getattr(manager, "_kwargs", None) or {}).get("opener")
 
 
 class RemoteRaster(NamedTuple):
+    """Stored array descriptions name this class. Those of release 0.4 have its first five fields."""
+
     url: str
     """As given to rasterio.open."""
     paths: tuple[str, ...]
     """GDAL's names of the remote files: the raster, its sidecar files and the sources of a VRT."""
     versions: dict[str, str]
-    """An empty one means that its request failed. A read raises if a later request succeeds."""
+    """By path, its ETag if is_versioned, and otherwise its size. Empty if has_sources."""
     mask_description: str = ""
-    """Empty if no sidecar file can define the mask."""
-    source_masks: tuple[tuple[str, str], ...] = ()
-    """The result of _describe_source_masks."""
+    """Empty for a pinned raster without sidecar files."""
+    uses_source_masks: bool = False
+    uses_source_nodata: bool = True
+    is_versioned: bool = True
+    """Whether all files are in an object store. The values of any other raster are pinned."""
+    has_sources: bool = False
+    layout: str = ""
+    """Empty if is_versioned."""
 
-    def check_mask(self, manager: Any) -> None:
-        """GDAL ignores a sidecar file that it cannot fetch. manager holds the dataset that was read."""
-        if self.mask_description:
-            self._compare_mask(_describe_mask(manager.acquire()), self.mask_description)
+    def read_window(
+        self, token: bytes, manager: Any, read: Callable[[Slices], NDArray[Any]], slices: Slices
+    ) -> NDArray[Any]:
+        """Return read(slices), which reads the dataset of manager. token identifies the opening."""
+        validator = object() if self.has_sources else None if self.is_versioned else self._check_sizes()
+        if token not in _cache_validators or _cache_validators[token] != validator:
+            self._drop_cache(manager)
+            _cache_validators[token] = validator
+        try:
+            if self.uses_source_masks:
+                return self._read_with_source_masks(manager, read, slices)
+            return self._read_dataset(manager, read, slices)
+        except OSError:
+            self._drop_cache(manager)  # It would keep a wrong mask.
+            raise
 
-    def _compare_mask(self, actual: str, expected: str) -> None:
-        if actual != expected:
-            clear_cache(self.paths)
+    def _drop_cache(self, manager: Any) -> None:
+        manager.close()
+        clear_cache(self.paths)
+
+    def _read_dataset(
+        self, manager: Any, read: Callable[[Slices], NDArray[Any]], slices: Slices
+    ) -> NDArray[Any]:
+        name = remove_credentials(OPENER_PATTERN.sub("", self.url))
+        if self.layout and _describe_layout(manager.acquire()) != self.layout:
+            raise SourceChangedError(
+                f"{name} was modified after it was opened: its shape, dtype or transform differs; "
+                "open it again"
+            )
+        values = read(slices)
+        if self.mask_description and _describe_mask(manager.acquire()) != self.mask_description:
             raise OSError(
-                f"{remove_credentials(self.url)} has another nodata value or mask than at its opening; "
+                f"{name} has another nodata value or mask than at its opening; "
                 "the request for a sidecar file may have failed"
             )
+        return values
 
-    @contextmanager
-    def check_read(self, token: bytes) -> Iterator[None]:
-        """Raise afterwards if a file has changed. token identifies the opening."""
-        if stale_paths := [path for path in self.paths if _cache_tokens.get(path) != token]:
-            clear_cache(stale_paths)
-            _cache_tokens.update(dict.fromkeys(stale_paths, token))
-        with self.check_versions_afterwards(), self._check_source_masks():
-            yield
-
-    @contextmanager
-    def _check_source_masks(self) -> Iterator[None]:
-        """A VRT does not expose its open sources, but shares GDAL's cache of responses and failed requests.
-
-        Closing a source evicts responses with Cache-Control: no-cache, so they stay open during the block.
-        """
-        with ExitStack() as stack:
-            for path, expected in self.source_masks:
-                source = stack.enter_context(closing(_open_mask_source(path)))
-                self._compare_mask(_describe_source_mask(source), expected)
-            yield
-            for path, expected in self.source_masks:
-                source = stack.enter_context(closing(_open_mask_source(path)))
-                self._compare_mask(_describe_source_mask(source), expected)
-
-    @contextmanager
-    def check_client_read(self, manager: Any, lock: Any) -> Iterator[None]:
-        """Close the dataset of manager, which lock guards, after an OSError. It would keep a wrong mask."""
+    def _read_with_source_masks(
+        self, manager: Any, read: Callable[[Slices], NDArray[Any]], slices: Slices
+    ) -> NDArray[Any]:
+        """Verify each source that the read has opened. Halve a read whose sources overflow GDAL's pool."""
+        manager.close()
+        earlier_datasets = list_open_datasets()
         try:
-            with self.check_versions_afterwards(), self._check_source_masks():
-                yield
-                with lock:
-                    self._compare_mask(
-                        _describe_mask(manager.acquire(needs_lock=False)), self.mask_description
-                    )
-        except OSError:
-            with lock:
-                manager.close(needs_lock=False)
-            clear_cache(self.paths)
-            raise
+            values = self._read_dataset(manager, read, slices)
+            opened = list(iterate_new_datasets(earlier_datasets))
+            states = [read_mask_state(handle, name) for handle, name in opened if _has_own_requests(name)]
+        finally:
+            manager.close()  # A streaming source occupies a worker of its server.
+        # One of them is the dataset of manager.
+        if len(opened) > (pool_size := int(get_gdal_option("", "GDAL_MAX_DATASET_POOL_SIZE", "100"))):
+            axis, halves = _split_slices(slices, values.shape, pool_size)
+            return np.concatenate(
+                [self._read_with_source_masks(manager, read, half) for half in halves], axis
+            )
+        for state in states:
+            state.check_mask_file(get_opener(manager))
+            if self.uses_source_nodata and not state.has_stored_mask:
+                state.check_nodata_file(get_opener(manager))
+        return values
+
+    def _check_sizes(self) -> object:
+        """Return the validator. The mirrors behind one URL have their own ETags, but equal sizes."""
+        for path, fields in (headers := _request_headers(self.url, self.versions)).items():
+            if self.versions[path] and _get_size(fields) not in ("", self.versions[path]):
+                raise _make_change_error(path)
+        return _get_validator(headers)
 
     @contextmanager
     def check_versions_afterwards(self, options: Mapping[str, Any] | None = None) -> Iterator[None]:
@@ -229,34 +252,76 @@ class RemoteRaster(NamedTuple):
         return dict(module.ensure_env_with_credentials(lambda _: module.getenv())(self.url))
 
     def _check_versions(self, allows_missing: bool, options: Mapping[str, Any] | None) -> None:
-        for path, version in _read_versions(self.url, self.versions, options).items():
-            if version == self.versions[path]:
+        for path, expected in self.versions.items() if self.is_versioned else ():
+            version = ""
+            if options is not None:
+                with apply_environment(options):
+                    version = _get_tag(_read_headers(path))
+            version = version or _get_tag(_request_headers(self.url, [path])[path])
+            if version == expected:
                 continue
             clear_cache([path])
-            name = remove_credentials(path)
-            if not self.versions[path]:
-                raise SourceChangedError(f"the version of {name} was unavailable at opening; open it again")
             if version:
-                raise SourceChangedError(f"{name} was modified after it was opened; open it again")
+                raise _make_change_error(path)
             if not allows_missing:
+                name = remove_credentials(path)
                 raise OSError(f"cannot read the version of {name}, which may have been removed")
 
 
-def identify_remote_raster(dataset: Any, names: Collection[str]) -> RemoteRaster | None:
-    """names are the files of a dataset of rasterio, with its own first."""
-    paths = tuple(dict.fromkeys(filter(None, map(find_remote_file, names))))
-    has_several_files = len(dataset.files) > 1
-    if not paths and not (has_several_files and dataset.name.startswith(OPENER_PREFIX)):
+def _make_change_error(path: str) -> SourceChangedError:
+    return SourceChangedError(f"{remove_credentials(path)} was modified after it was opened; open it again")
+
+
+def _has_own_requests(name: str) -> bool:
+    """A dataset whose name has the prefix of a driver reads another open dataset."""
+    return name.startswith("/vsi") and is_remote_name(name)
+
+
+def _split_slices(slices: Slices, shape: Sequence[int], pool_size: int) -> tuple[int, list[Slices]]:
+    """Halve the longest axis of a selection whose result has shape."""
+    axis = int(np.argmax(shape))
+    if shape[axis] < 2:
+        raise OSError(
+            f"one element of a VRT reads over GDAL_MAX_DATASET_POOL_SIZE={pool_size} sources, so GDAL closes "
+            "some before their masks are verified; raise that option"
+        )
+    start, stop, step = slices[axis].start or 0, slices[axis].stop, slices[axis].step or 1
+    middle = start + shape[axis] // 2 * step
+    halves = slice(start, middle, step), slice(middle, stop, step)
+    return axis, [(*slices[:axis], half, *slices[axis + 1 :]) for half in halves]
+
+
+def has_remote_inputs(dataset: Any, names: Iterable[str]) -> bool:
+    """names are the files of a dataset of rasterio, and those of its nested VRTs."""
+    return dataset.driver in _UNLISTED_SOURCE_DRIVERS or any(
+        is_remote_name(name) or _URL_PATTERN.search(name) for name in (dataset.name, *names)
+    )
+
+
+def identify_remote_raster(dataset: Any, names: Collection[str], token: bytes) -> RemoteRaster | None:
+    """names are as for has_remote_inputs, and token identifies the opening."""
+    if not has_remote_inputs(dataset, names):
         return None
-    url, is_complete = dataset.name, len(paths) <= MAX_FULLY_VERSIONED_FILES
-    versioned_paths = paths if is_complete else paths[:MAX_VERSIONED_FILES]
-    add_credentials = import_module("rasterio.env").ensure_env_with_credentials
-    versions = add_credentials(lambda _: {path: _read_opened_version(path) for path in versioned_paths})(url)
-    versions = {path: version for path, version in versions.items() if version is not None}
-    mask_description = _describe_mask(dataset) if has_several_files else ""
-    streaming_names = {_STREAMING_PATTERN.sub(r"\1", name): name for name in names}
-    # GDAL downloads a source that is a plain URL without its sidecar files.
-    url_paths = {f"/vsicurl/{name}" for name in names}
-    source_names = [streaming_names.get(path, path) for path in versioned_paths if path not in url_paths]
-    source_masks = _describe_source_masks(source_names, _read_vrt_xml(dataset, names))
-    return RemoteRaster(url, paths, versions, mask_description, source_masks)
+    url, paths = dataset.name, tuple(dict.fromkeys(filter(None, map(find_remote_file, names))))
+    has_sources = dataset.driver in ("VRT", *_UNLISTED_SOURCE_DRIVERS)
+    headers = _request_headers(url, () if has_sources else paths)
+    is_versioned = bool(headers) and all(
+        not path.startswith("/vsicurl") and _get_tag(fields) for path, fields in headers.items()
+    )
+    _cache_validators[token] = None if is_versioned else _get_validator(headers)
+    xml = _read_vrt_xml(dataset, names)
+    # The XML of vrt:// has a mask only if GDAL has found that of its source.
+    uses_nodata = (
+        "MaskBand" in xml or dataset.driver == "GTI" or any("vrt://" in name for name in (url, *names))
+    )
+    return RemoteRaster(
+        url,
+        paths,
+        {path: (_get_tag if is_versioned else _get_size)(fields) for path, fields in headers.items()},
+        _describe_mask(dataset) if is_versioned or len(dataset.files) > 1 else "",
+        uses_source_masks=uses_nodata or "VRTWarpedDataset" in xml,
+        uses_source_nodata=uses_nodata,
+        is_versioned=is_versioned,
+        has_sources=has_sources,
+        layout="" if is_versioned else _describe_layout(dataset),
+    )

@@ -45,6 +45,7 @@ from reorder.files.reader_conversion import (
     get_wrapper_chain,
     is_xarray_object,
 )
+from reorder.files.remote_rasters import get_opener
 from reorder.files.zarr_metadata import get_chunk_grid
 from reorder.files.zarr_opening import is_readable_by_tasks
 from reorder.files.zarr_source import ZarrSource
@@ -208,11 +209,13 @@ class FileObjectSource:
         except FileNotFoundError:
             raise make_change_error(self.path, exists=False) from None
 
-    def check_version(self) -> None:
+    def check_version(self) -> str:
+        """Return the current ETag or time, which may differ from the opening's if that is no version."""
         size, version = self._read_info()
         if size != self.opened_info.size or self.opened_info.version not in ("", version):
             raise make_change_error(self.path, exists=True)
         read_counter.has_unverified_read |= not self.opened_info.version
+        return version
 
 
 @contextmanager
@@ -305,11 +308,12 @@ def get_object_info(backend: Any) -> ObjectInfo | None:
     return getattr(backend, _INFO_ATTRIBUTE, None)
 
 
-def check_object_version(backend: Any) -> None:
-    """Raise if the file of backend differs from the version that record_object_info has recorded."""
+def check_object_version(backend: Any) -> str | None:
+    """Compare the file of backend with the result of record_object_info, if any. Return its ETag or time."""
     info = get_object_info(backend)
     if info and (location := _locate_object(*_find_file(backend))):
-        FileObjectSource(backend, *location, info).check_version()
+        return FileObjectSource(backend, *location, info).check_version()
+    return None
 
 
 def get_recorded_identity(backend: Any) -> ReaderIdentity | None:
@@ -318,8 +322,10 @@ def get_recorded_identity(backend: Any) -> ReaderIdentity | None:
 
 def _locate_object(manager: Any, opened: Any) -> tuple[Any, str] | None:
     """Return the file system and path of a file of fsspec, or of a URL that netCDF-C reads by ranges."""
-    opener = (getattr(manager, "_kwargs", None) or {}).get("opener")  # Of rasterio.open.
-    if isinstance(opened, str) and getattr(owner := getattr(opener, "__self__", opener), "async_impl", False):
+    opener = get_opener(manager)
+    owner = getattr(opener, "__self__", opener)
+    # A cache of fsspec has the attribute of its target, but must not depend on the server.
+    if isinstance(opened, str) and getattr(type(owner), "async_impl", False):
         return owner, opened
     if isinstance(opened, str) and (match := _BYTE_RANGE_URL_PATTERN.fullmatch(opened)):
         with suppress(ImportError):
@@ -362,7 +368,7 @@ def make_reader_source(reader: Any, tiles: Grid | None = None) -> tuple[object, 
         or os.path.isdir(path)
     ):
         identity = get_recorded_identity(backend) or identify_reader(backend)
-        is_pinned = not _has_fingerprinted_inputs(backend, identity)
+        is_pinned = not _has_versioned_inputs(backend, identity)
         converted = _pin_reader(reader, tiles) if is_pinned else _convert_reader(reader)
         return _make_backend_source(converted, identity, backend, manager, path), None
     fingerprint = _take_opened_fingerprint(manager, path)
@@ -388,10 +394,10 @@ def make_reader_source(reader: Any, tiles: Grid | None = None) -> tuple[object, 
     return _wrap_source(source, get_netcdf_chunks(backend.shape, chunk_shape), wrappers, backend)
 
 
-def _has_fingerprinted_inputs(backend: Any, identity: ReaderIdentity) -> bool:
-    options = getattr(_find_file(backend)[0], "_kwargs", None) or {}
-    is_local = bool(identity.fingerprints) and not (identity.remote_raster or options.get("opener"))
-    return is_local and type(backend).__module__.startswith(_FINGERPRINTED_ENGINES)
+def _has_versioned_inputs(backend: Any, identity: ReaderIdentity) -> bool:
+    if identity.remote_raster:
+        return identity.remote_raster.is_versioned
+    return bool(identity.fingerprints) and type(backend).__module__.startswith(_FINGERPRINTED_ENGINES)
 
 
 def _make_file_object_source(
