@@ -1,10 +1,10 @@
-# Mirrors with their own ETags count as a changed file (open)
+# Mirrors with their own ETags count as a changed file
 
 - **Found by:** the tester of stores (`mirrors_with_own_etags_are_refused`). Release 0.3.0 reads them.
 - **Symptom:** Unchanged Zarr, NetCDF and raster files behind servers with different ETags raise `SourceChangedError`.
 - **Cause:** The version of a file is its ETag.
-- **Fix:** Open. Another ETag with an equal time and size is also the only sign of a replacement within a second, or with a preserved time.
-  Accepting it would turn this error into silently wrong values.
+- **Fix:** Over HTTP, neither an ETag nor a time is a version: the [values are pinned](../decisions/pinned-sources.md). Accepting another ETag with an equal
+  time and size would have missed a replacement within a second, and would still have refused mirrors with their own times.
 - **Failed attempts:** None.
-- **Cost:** None.
-- **Test:** `test_mirror_may_have_another_etag` is an expected failure.
+- **Cost:** A replacement of equal size before a chunk's first read is no longer detected.
+- **Test:** `test_mirror_may_have_another_etag`.

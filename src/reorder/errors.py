@@ -47,7 +47,7 @@ class RemoteTaskError(Exception):
 
 
 class SourceChangedError(OSError):
-    """A file that a lazy array reads was modified or removed after it was opened."""
+    """A file that a lazy array reads was modified or removed after its opening or its first read."""
 
 
 class CorruptSourceError(OSError):

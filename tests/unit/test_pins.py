@@ -4,10 +4,15 @@ import pickle
 
 import numpy as np
 import pytest
+import zarr
 
 from reorder.errors import SourceChangedError
 from reorder.files import pinned_source
+from reorder.files.object_store.snapshots import ObjectSnapshot
+from reorder.files.object_store.store_client import StoreClient
 from reorder.files.pinned_source import PinnedSource, choose_cells
+from reorder.files.zarr_metadata import get_layout
+from reorder.files.zarr_source import ZarrSource
 from reorder.primitives import pins
 from reorder.primitives.pins import PinRegistry, Pins, pin_registry
 from reorder.protocol.grid import make_regular_chunks
@@ -78,3 +83,18 @@ def test_embedded_table_reaches_another_process(monkeypatch):
     with pytest.raises(SourceChangedError, match="t/a was modified"):
         pickle.loads(data).check_digests({"b": 5, "a": 2})
     pickle.loads(data).check_digests({"b": 6, "a": 1})
+
+
+def test_snapshot_of_release_0_4_without_versions_is_pinned(tmp_path):
+    def load_source():
+        snapshot = object.__new__(ObjectSnapshot)
+        snapshot.__setstate__(state)
+        return ZarrSource(snapshot, get_layout(stored))
+
+    stored = zarr.create_array(tmp_path, data=np.ones(4), chunks=(2,))
+    state = {"client": StoreClient(stored.store), "prefix": "", "path": str(tmp_path), "versions": None}
+    state |= {"concurrency": 2, "metadata_name": "zarr.json", "opening_time": 1e9, "is_verified": False}
+    assert load_source()[(slice(0, 4),)].sum() == 4
+    stored[3] = 2
+    with pytest.raises(SourceChangedError, match="c/1 was modified"):
+        load_source()[(slice(2, 3),)]
