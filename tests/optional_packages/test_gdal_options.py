@@ -1,5 +1,7 @@
 """Tasks read rasters under the client's rasterio.Env."""
 
+import pickle
+
 import numpy as np
 import pytest
 
@@ -41,3 +43,19 @@ def test_reader_has_the_options_outside_an_environment(client, tmp_path, monkeyp
     [leaf] = iterate_leaves(raster.data.get_expression())
     assert b"UNRELATED_PIN" not in leaf.source.data
     assert raster.max().item() == value
+
+
+@pytest.mark.filterwarnings("ignore:Dataset has no geotransform")
+def test_an_iterator_may_keep_a_raster_open_but_not_change_an_option(client, tmp_path):
+    def generate_paths(open_context):
+        with open_context():
+            yield path
+
+    def read_width(path):
+        with rasterio.open(path) as raster:
+            return raster.width
+
+    rasterio.open(path := tmp_path / "a.tif", "w", "GTiff", width=2, height=2, count=1, dtype="uint8").close()
+    assert ro.map(read_width, generate_paths(lambda: rasterio.open(path))) == [2]
+    with pytest.raises(pickle.PicklingError, match="GTIFF_POINT_GEO_IGNORE"):
+        ro.map(read_width, generate_paths(lambda: rasterio.Env(GTIFF_POINT_GEO_IGNORE=True)))

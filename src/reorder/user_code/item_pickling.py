@@ -10,7 +10,7 @@ import random
 import sys
 from collections import Counter
 from collections.abc import Sequence
-from datetime import date, datetime, timedelta
+from datetime import date, timedelta
 from decimal import Decimal
 from types import BuiltinFunctionType, CellType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -29,7 +29,7 @@ from reorder.user_code.user_modules import get_package_name, is_user_code
 
 _PICKLING_PACKAGES = sys.stdlib_module_names | {"cloudpickle", "numpy", "reorder"}
 """An item names their definitions itself, so that a retry with other types of data has the same kernel."""
-_IMMUTABLE_TYPES = SCALAR_TYPES | {date, datetime, timedelta, Decimal}
+_IMMUTABLE_TYPES = (*SCALAR_TYPES, date, timedelta, Decimal, np.number, np.bool_, np.datetime64)
 
 
 class SharedObjects:
@@ -178,9 +178,13 @@ def load_item(data: bytes, shared_values: Sequence[Any]) -> tuple[Any, list[Any]
     return item, [generator for generator, _ in states], named_paths
 
 
+def _is_immutable_type(element_type: type) -> bool:
+    is_cftime = get_package_name(str(element_type.__module__)) == "cftime"
+    return is_cftime or (issubclass(element_type, _IMMUTABLE_TYPES) and not is_user_code(element_type))
+
+
 def copy_object_array(values: Any) -> Any:
     """Return an array with copies of the elements, whose code keeps the globals of this process."""
-    element_types = set(map(type, values.flat)) - _IMMUTABLE_TYPES
-    if all(get_package_name(str(item.__module__)) == "cftime" for item in element_types):
+    if all(map(_is_immutable_type, set(map(type, values.flat)))):
         return values.copy()
     return load_item(pickle_item(values, shared := SharedObjects()).data, shared.values)[0]

@@ -47,6 +47,8 @@ _IDENTITY_TYPES: tuple[Any, ...] = (
     *LOCK_CONSTRUCTORS,
 )
 _FUNCTION_ATTRIBUTES = ("__defaults__", "__kwdefaults__", "__dict__")
+_OPEN_RASTER_OPTIONS = ("AWS_", "AZURE_", "CHECK_WITH_INVERT_PROJ", "GTIFF_IMPLICIT_JPEG_OVR", "RASTERIO_ENV")
+"""The prefixes of those that the with statement of a raster sets, and that each rasterio.open sets again."""
 _REFLECTION_NAMES = frozenset(["__dict__", "asdict", "astuple", "getattr", "vars"])
 _UNREAD_SPECIAL_NAMES = frozenset(["__init__", "__iter__", "__next__", "__post_init__"])
 """A class that both yields and processes the items keeps its position in attributes that these name."""
@@ -188,8 +190,10 @@ class IteratorWatch:
     def _is_used_setting(self, name: str, path: tuple[Any, ...]) -> bool:
         if name not in LIBRARIES:
             return path[0] != "environ" or _is_sent(path[1], posix.environ.get(path[1], b""))
-        if LIBRARIES[name].is_sent_if_named or name == "rasterio.env":  # An open raster has its own Env.
-            return name.partition(".")[0] in self._names
+        if name == "rasterio.env" and path[0].startswith(_OPEN_RASTER_OPTIONS):
+            return False
+        if LIBRARIES[name].is_sent_if_named:
+            return name in self._names
         return LIBRARIES[name].is_sent(path[0])
 
     def _check_variable(self, snapshot: _Snapshot) -> None:
