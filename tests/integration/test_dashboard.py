@@ -140,7 +140,7 @@ def test_progress_counts_items_while_the_program_waits(client):
     (row,) = future.result()["window"]["rows"]
     assert (row["total"], row["unit"], row["label"]) == (6, "items", f"test_dashboard.py:{lineno}")
     assert row["source"] == "ro.map(time.sleep, [0] * 5 + [100])"
-    assert row["remaining_seconds"] == pytest.approx(row["seconds"] / 5)
+    assert 0 < row["remaining_seconds"] <= row["seconds"] / 4
 
 
 def test_launch_of_a_library_has_the_line_of_the_program(client, tmp_path, monkeypatch):

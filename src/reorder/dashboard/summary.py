@@ -22,6 +22,7 @@ from reorder.driver.launch import PART_SEPARATOR, PUBLISHED_PREFIX, Origin, Valu
 from reorder.notebook.progress_counts import SourceLine, get_program_line, measure_progress
 from reorder.protocol.cluster import Member
 from reorder.protocol.coordination import ClusterStatus
+from reorder.protocol.messages import PhaseTimes
 
 MAX_WINDOW_ROWS = 12
 MAX_LINE_ROWS = 40
@@ -31,6 +32,7 @@ MAX_JOB_ROWS = 8
 MAX_NODE_ROWS = 2048
 MAX_TEXT_LENGTH = 300
 MAX_TRACEBACK_LENGTH = 3000
+_NODE_AMOUNTS = ("executors", "busy", "memory_bytes", "used_bytes", "disk_bytes")
 
 Row = dict[str, Any]
 
@@ -102,7 +104,6 @@ def _summarize_window(snapshot: Snapshot) -> list[Row]:
         is_running = first.state == EntryState.DISPATCHED
         # The nodes prefer older launches, so only the oldest has a rate of its own.
         seconds = snapshot.time - max(first.dispatch_time, head_time) if is_running and not rows else None
-        computed_count = finished_count - first.summary.reused_tile_count
         rows.append(
             _describe_line(line)
             | {
@@ -113,12 +114,23 @@ def _summarize_window(snapshot: Snapshot) -> list[Row]:
                 "total": total,
                 "unit": counts[0].unit,
                 "seconds": None if seconds is None else max(0.0, seconds),
-                "remaining_seconds": seconds * (total - finished_count) / computed_count
-                if seconds is not None and computed_count > 0 and not snapshot.has_fault
-                else None,
+                "remaining_seconds": None
+                if seconds is None or snapshot.has_fault
+                else _estimate_remaining_seconds(first, seconds, finished_count, total),
             }
         )
     return rows
+
+
+def _estimate_remaining_seconds(
+    entry: Entry, seconds: float, finished_count: int, total: int
+) -> float | None:
+    """Extrapolate the rate so far, without reused tasks and without imports, which occur once."""
+    if (computed_count := finished_count - entry.summary.reused_tile_count) <= 0:
+        return None
+    times = sum((entry.summary.stage_times or {}).values(), PhaseTimes())
+    recurring_fraction = 1 - times.importing / times.total if times.total else 1.0
+    return recurring_fraction * max(0.0, seconds) * (total - finished_count) / computed_count
 
 
 def _summarize_lines(snapshot: Snapshot) -> Row:
@@ -187,7 +199,7 @@ def _summarize_nodes(members: Sequence[Member], status: ClusterStatus | None) ->
     reports = (
         {(item.member.node_id, item.member.incarnation): item for item in status.members} if status else {}
     )
-    rows, totals = [], Counter[str]()
+    rows: list[Row] = []
     for member in members:
         report = reports.get((member.node_id, member.incarnation))
         metrics = report.metrics if report else {}
@@ -198,7 +210,6 @@ def _summarize_nodes(members: Sequence[Member], status: ClusterStatus | None) ->
             "used_bytes": int(metrics.get("memory_used_bytes", 0)),
             "disk_bytes": int(metrics.get("disk_used_bytes", 0)),
         }
-        totals.update(amounts)
         if report is None:
             problem = "no report"
         elif report.heartbeat_age > 2:
@@ -210,6 +221,7 @@ def _summarize_nodes(members: Sequence[Member], status: ClusterStatus | None) ->
         rows.append(
             amounts | {"id": _truncate(member.node_id), "host": _truncate(member.host), "problem": problem}
         )
+    totals = {name: sum([row[name] for row in rows]) for name in _NODE_AMOUNTS}
     return _limit_rows(rows, MAX_NODE_ROWS) | {"totals": totals, "has_metrics": status is not None}
 
 

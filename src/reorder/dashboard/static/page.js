@@ -127,9 +127,9 @@ function renderTiles(summary) {
   return createElement(
     ".tiles",
     renderTile("Connected for", formatSeconds(summary.elapsed_seconds), `${formatNoun(summary.launch_count, "launch", "launches")} finished`),
-    renderTile("Busy executors", hasMetrics ? formatCount(totals.busy ?? 0) : "–", `of ${formatCount(totals.executors ?? 0)}`, renderBar(totals.busy / totals.executors)),
-    renderTile("Memory, with copies", hasMetrics ? formatBytes(totals.used_bytes ?? 0) : "–", `of ${formatBytes(totals.memory_bytes ?? 0)}`, renderMemoryBar(totals)),
-    renderTile("Read from files", formatBytes(summary.read_bytes), totals.disk_bytes ? `${formatBytes(totals.disk_bytes)} on the nodes' disks` : ""),
+    renderTile("Busy executors", hasMetrics ? formatCount(totals.busy) : "–", `of ${formatCount(totals.executors)}`, renderBar(totals.busy / totals.executors)),
+    renderTile("Memory, with copies", hasMetrics ? formatBytes(totals.used_bytes) : "–", `of ${formatBytes(totals.memory_bytes)}`, renderMemoryBar(totals)),
+    renderTile("Read from files", formatBytes(summary.read_bytes), totals.disk_bytes ? `${formatBytes(totals.disk_bytes)} on node disks` : ""),
     renderTile("Nodes", formatCount(count), lostCount ? createElement("span.error", `${formatCount(lostCount)} lost`) : "none lost"),
     remaining != null &&
       renderTile("Wall time left", createElement(remaining < 600 ? "span.error" : "span", formatSeconds(Math.max(0, remaining))), "of the first job to end"),
@@ -201,7 +201,7 @@ function renderVariables(summary) {
       : renderSource(row);
   const describeShape = (row) => {
     const shape = `${row.shape.join("×") || "scalar"} ${row.dtype}`;
-    const text = row.array_count > 1 ? `${shape} and ${formatCount(row.array_count - 1)} more` : shape;
+    const text = row.array_count > 1 ? `${formatCount(row.array_count)} arrays: ${shape}` : shape;
     return createElement("span.muted.small", { title: text }, text);
   };
   const table = renderTable(rows, [
@@ -249,7 +249,7 @@ function renderNodes(summary) {
     `${least}% to ${most}% full, median ${median}%`,
     createElement(".grid", rows.map(renderCell)),
     renderOmitted(summary.nodes, "more node"),
-    renderNodeTable(ranked.slice(0, FULLEST_NODE_COUNT), "Nodes with a problem, then the fullest"),
+    renderNodeTable(ranked.slice(0, FULLEST_NODE_COUNT), "Problems and fullest"),
   );
 }
 
