@@ -1,7 +1,10 @@
 """reorder.map."""
 
 import os
+import sys
+import traceback
 from dataclasses import dataclass
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -82,3 +85,51 @@ def test_invalid_input_leaves_the_client_usable(client):
     with pytest.raises(ValueError, match="result of item 0 takes"):
         ro.map(bytes, [65 << 20])
     assert ro.map(abs, [-1]) == [1]
+
+
+def test_return_exceptions_runs_every_item(any_mode_client, capsys):
+    class StationError(Exception):
+        def __init__(self, name, code):
+            super().__init__(f"{name} has code {code}")
+            self.code = code
+
+    def parse_station(text):
+        print(text)
+        try:
+            return int(text)
+        except ValueError as error:
+            raise StationError(text, 7) from error
+
+    texts = ["1", "x", "3", "y"] * 10
+    results = ro.map(parse_station, texts, return_exceptions=True)
+    assert results[::2] == [1, 3] * 10
+    assert [(type(error), str(error), error.code) for error in results[1::2]] == [
+        (StationError, f"{text} has code 7", 7) for text in texts[1::2]
+    ]
+    assert type(results[1].__cause__) is ValueError
+    assert traceback.extract_tb(results[1].__traceback__)[-1].name == "parse_station"
+    assert capsys.readouterr().out.split() == texts
+    assert any_mode_client.get_faults() == []
+
+
+def test_return_exceptions_reads_a_file_that_has_appeared(client, tmp_path):
+    paths = [tmp_path / "a", tmp_path / "b"]
+    paths[0].write_text("a")
+    first, second = ro.map(Path.read_text, paths, return_exceptions=True)
+    assert (first, type(second), second.filename) == ("a", FileNotFoundError, str(paths[1]))
+    paths[1].write_text("b")
+    assert ro.map(Path.read_text, paths, return_exceptions=True) == ["a", "b"]
+
+
+def test_return_exceptions_does_not_catch_a_detected_effect(client, tmp_path):
+    paths = [tmp_path / "a", tmp_path / "missing" / "b"]
+    results = ro.map(lambda path: path.write_text("text"), paths, return_exceptions=True)
+    assert (results[0], type(results[1]), paths[0].read_text()) == (4, FileNotFoundError, "text")
+
+
+def test_return_exceptions_raises_what_is_not_an_error_of_the_function(client):
+    with pytest.raises(SystemExit):
+        ro.map(sys.exit, [1], return_exceptions=True)
+    with pytest.raises(TypeError, match="pickle") as caught:
+        ro.map(lambda count: (index for index in range(count)), [1, 2], return_exceptions=True)
+    assert ro.get_fault(caught.value).inputs[0][0] == 1

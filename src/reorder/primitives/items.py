@@ -3,16 +3,17 @@
 import io
 import pickle
 import struct
+import traceback
 from collections.abc import Callable, Iterable, Sequence, Sized
 from contextlib import suppress
 from functools import partial
 from itertools import combinations, permutations, product
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.primitives.exceptions import load_in_client
+from reorder.primitives.exceptions import encode_exception, load_in_client, unwrap_frozen_error
 from reorder.primitives.execution import send_result
 from reorder.primitives.payload import Payload, pack_object, pack_watched_object
 from reorder.user_code.installed_code import record_named_files
@@ -44,7 +45,9 @@ _PLAIN_ITERATOR_TYPES = (
 )
 
 
-def pack_items(function: Callable[[Any], Any], items: Iterable[Any]) -> tuple[Payload, list[PickledItem]]:
+def pack_items(
+    function: Callable[[Any], Any], items: Iterable[Any], returns_exceptions: bool = False
+) -> tuple[Payload, list[PickledItem]]:
     """Return the kernel and the items. Both are pickled again if they turn out to have data in common."""
     shared, values, pickled_items = SharedObjects(), [], []
     watch, can_run_code = None, _can_run_code(items)
@@ -57,7 +60,7 @@ def pack_items(function: Callable[[Any], Any], items: Iterable[Any]) -> tuple[Pa
             watch.check_item(shared.values[shared_count:])
     if watch:
         watch.check_final_state()
-    apply = partial(apply_to_item, function)
+    apply = partial(apply_or_catch if returns_exceptions else apply_to_item, function)
     common_ids = find_common_generators(pickled_items)
     # Pickling the kernel advances the generators that it reaches.
     states = [
@@ -151,6 +154,28 @@ def decode_result(data: bytes | memoryview) -> Any:
         offset = start + _LENGTH.unpack_from(view, offset)[0]
         buffers.append(view[start:offset])
     return load_in_client(view[_LENGTH.size : pickle_stop], buffers)
+
+
+class CaughtError(NamedTuple):
+    """The result of a call that has raised. Unlike a pickle, data has the traceback and the causes."""
+
+    data: bytes
+
+
+def apply_or_catch(
+    function: Callable[[Any], Any], shared_values: Sequence[Any], encoded_item: NDArray[np.uint8]
+) -> NDArray[np.bool_]:
+    """Like apply_to_item, with a CaughtError as the result if function raises an Exception."""
+
+    def call_function(item: Any) -> Any:
+        try:
+            return function(item)
+        except Exception as error:
+            result = CaughtError(encode_exception(unwrap_frozen_error(error)))
+            traceback.clear_frames(error.__traceback__)
+            return result
+
+    return apply_to_item(call_function, shared_values, encoded_item)
 
 
 def apply_to_item(

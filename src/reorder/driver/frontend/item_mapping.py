@@ -1,7 +1,8 @@
 """reorder.map: one launch with a task per Python object."""
 
+import typing
 from collections.abc import Callable, Iterable
-from typing import TypeVar
+from typing import Any, TypeVar, overload
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,9 +10,9 @@ from numpy.typing import NDArray
 from reorder.driver.frontend.faults import MAP_OPERATION
 from reorder.driver.frontend.session import Session, get_session
 from reorder.driver.launch import Launch, OutputSpec
-from reorder.primitives.exceptions import load_in_client
+from reorder.primitives.exceptions import break_reference_cycles, decode_exception, load_in_client
 from reorder.primitives.expressions import Literal
-from reorder.primitives.items import decode_result, encode_item, pack_items
+from reorder.primitives.items import CaughtError, decode_result, encode_item, pack_items
 from reorder.primitives.payload import Payload, pack_importable
 from reorder.primitives.stage import AxisMap, Operand
 from reorder.protocol.grid import encode_chunks
@@ -23,17 +24,51 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 
+@overload
 def map(
-    function: Callable[[Item], Result], items: Iterable[Item], /, *, side_effects: bool = False
-) -> list[Result]:
+    function: Callable[[Item], Result],
+    items: Iterable[Item],
+    /,
+    *,
+    side_effects: bool = False,
+    return_exceptions: typing.Literal[False] = False,
+) -> list[Result]: ...
+
+
+@overload
+def map(
+    function: Callable[[Item], Result],
+    items: Iterable[Item],
+    /,
+    *,
+    side_effects: bool = False,
+    return_exceptions: bool,
+) -> list[Result | Exception]: ...
+
+
+def map(
+    function: Callable[[Item], Result],
+    items: Iterable[Item],
+    /,
+    *,
+    side_effects: bool = False,
+    return_exceptions: bool = False,
+) -> list[Any]:
     """Return [function(item) for item in items], computed on the nodes in one launch. This is a sync point.
 
-    If calls raise, the error of the first such item is raised, and fault.tile_index is (its index,). Pass
+    If calls raise, the error of the first such item is raised, and fault.tile_index is (its index,). With
+    return_exceptions=True, every item runs, and an Exception takes the place of its result. Pass
     side_effects=True if function writes files or has other external effects.
     """
     if not callable(function):
         raise TypeError(f"the first argument of map must be callable, not {type(function).__name__}")
-    return map_items(get_session(), MAP_OPERATION, function, items, side_effects)
+    results: list[Any] = map_items(
+        get_session(), MAP_OPERATION, function, items, side_effects, return_exceptions
+    )
+    return [
+        break_reference_cycles(decode_exception(item.data)[0]) if type(item) is CaughtError else item
+        for item in results
+    ]
 
 
 def map_items(
@@ -42,8 +77,9 @@ def map_items(
     function: Callable[[Item], Result],
     items: Iterable[Item],
     side_effects: bool = False,
+    returns_exceptions: bool = False,
 ) -> list[Result]:
-    kernel, packed_items = pack_items(function, items)
+    kernel, packed_items = pack_items(function, items, returns_exceptions)
     pickled_items = [item.data for item in packed_items]
     if not pickled_items:
         return []
