@@ -8,7 +8,9 @@
   there after 128 datasets. In the main thread the callback executes no bytecode, because CPython would discard a `KeyboardInterrupt` in it.
 - **Result:** A loop of 1,000 files with 400 compressed chunks each crashed in 2 of 2 runs before, and finished in 2 of 2 afterwards. Over
   1,500 small files, at most 159 descriptors were open, against 104 without the callback.
-- **Failed attempts:** Without the full collection, the survivors stayed in the oldest generation: 863 descriptors in that loop.
+- **Failed attempts:** Without the full collection, the survivors stayed in the oldest generation: 863 descriptors in that loop. Filtering
+  `gc.get_objects()` in Python held all young objects across a thread switch, so the driver thread finalized the object that unlocks a launch.
+  So did a filter with `itertools.tee`, whose buffer was among the young objects and formed a cycle.
 - **Remainder:** A file manager of an older generation whose last reference is in a young cycle is still finalized by the collecting thread, under
   xarray's lock. A main thread that is blocked runs no pending call, so files that a worker thread leaves unclosed stay open longer.
 - **Test:** `tests/known_issues/test_netcdf_finalizers.py`.

@@ -2,6 +2,7 @@
 
 import gc
 import os
+import sys
 import threading
 import weakref
 
@@ -48,3 +49,26 @@ def test_files_that_the_driver_thread_skips_are_closed(tmp_path):
         assert len(os.listdir("/proc/self/fd")) - initial_count < 1.5 * MAX_PROMOTED_FILE_COUNT
     finally:
         gc.enable()
+
+
+@pytest.mark.usefixtures("client")
+def test_collection_in_the_driver_thread_retains_no_other_object():
+    """The main thread could run at each event. A launch relies on the immediate finalization of an object."""
+    pytest.importorskip("netCDF4")
+    backend, reference_counts = get_session().backend, set()
+
+    def count_references(*_):
+        reference_counts.add(sys.getrefcount(holder[0]))
+        return count_references
+
+    gc.disable()
+    try:
+        holder = [threading.Event()]
+        backend.post_call(sys.settrace, count_references)
+        backend.post_call(gc.collect, 0)
+        backend.post_call(sys.settrace, None)
+        backend.post_call((is_collected := threading.Event()).set)
+        is_collected.wait()
+    finally:
+        gc.enable()
+    assert reference_counts == {2}

@@ -8,11 +8,28 @@ import gc
 import operator
 import sys
 import threading
+from functools import partial
+from itertools import chain, compress, starmap
 from typing import Any
 
 MAX_PROMOTED_FILE_COUNT = 128
 """A retained file moves to an older generation, so this many cause a full collection in the main thread."""
 _BACKGROUND_THREAD_PREFIX = "reorder-"
+
+
+def _find_instances(base: type, generation: int) -> list[object]:
+    """The steps run without bytecode, so no other thread runs while objects holds its references.
+
+    They would move a finalization, such as the unlocking of a launch, from that thread to this one.
+    """
+    objects, instances = list[object](), list[object]()
+    steps = [
+        (objects.extend, chain.from_iterable(map(gc.get_objects, range(generation + 1)))),
+        (instances.extend, compress(objects, map(partial(type.__subclasscheck__, base), map(type, objects)))),
+        (objects.clear,),
+    ]
+    list(starmap(operator.call, steps))
+    return instances
 
 
 class _RetainedFiles:
@@ -28,12 +45,12 @@ class _RetainedFiles:
         if not threading.current_thread().name.startswith(_BACKGROUND_THREAD_PREFIX):
             self._files = []
             return
-        manager_type = getattr(sys.modules.get("xarray.backends"), "CachingFileManager", dataset_type)
-        file_types = {dataset_type, manager_type, *dataset_type.__subclasses__()}
-        generations = map(gc.get_objects, range(info["generation"] + 1))
-        if files := [item for items in generations for item in items if type(item) in file_types]:
-            self._files += files
-            self._promoted_count += sum(type(item) is dataset_type for item in files)
+        datasets = _find_instances(dataset_type, info["generation"])
+        manager_type = getattr(sys.modules.get("xarray.backends"), "CachingFileManager", None)
+        managers = _find_instances(manager_type, info["generation"]) if manager_type else []
+        if datasets or managers:
+            self._files += datasets + managers
+            self._promoted_count += len(datasets)
             # Unlike a ctypes callback, PyObject_IsTrue passes a KeyboardInterrupt on to the program.
             ctypes.pythonapi.Py_AddPendingCall(ctypes.pythonapi.PyObject_IsTrue, ctypes.py_object(self))
 
