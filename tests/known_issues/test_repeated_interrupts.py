@@ -1,4 +1,4 @@
-"""A second Ctrl-C ends the wait for the commit of a writer's launch, whose replay then fails."""
+"""A second Ctrl-C ends the wait for the commit of a writer's launch, which a node loss can still replay."""
 
 from math import inf
 from unittest.mock import Mock
@@ -14,7 +14,6 @@ from tests.support import wait_until
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.xfail(strict=True, raises=ro.NodeLostError, reason="the replay finds no staging directory")
 def test_write_that_is_interrupted_twice_survives_a_node_loss(tmp_path, monkeypatch):
     confirm_launch = LaunchQueue.confirm_launch
 
@@ -37,3 +36,5 @@ def test_write_that_is_interrupted_twice_survives_a_node_loss(tmp_path, monkeypa
         cluster.kill_node(1)
         wait_until(lambda: client.get_stats()["node_count"] == 2)
         client.sync()
+        assert counts.min().item() == 10
+        wait_until(lambda: not list(tmp_path.iterdir()))

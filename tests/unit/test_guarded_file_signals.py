@@ -2,6 +2,9 @@
 
 import signal
 import sys
+import weakref
+
+import pytest
 
 from reorder.files.guarded_file import GuardedFile
 
@@ -20,3 +23,12 @@ def test_wrapped_handler_does_not_convert_every_handler_to_an_enum(tmp_path):
     assert signal_numbers == [signal.SIGUSR1]
     assert GuardedFile.__module__ in module_names
     assert "signal" not in module_names
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_interrupt_in_a_weakref_callback_is_raised_at_the_close(tmp_path):
+    with pytest.raises(KeyboardInterrupt), GuardedFile(tmp_path / "file", "w"):
+        referent = set()
+        reference = weakref.ref(referent, lambda _: signal.raise_signal(signal.SIGINT))
+        del referent
+    assert reference() is None

@@ -58,9 +58,10 @@ class GuardedFile(io.FileIO):
         except BaseException as error:
             while frame is not None and frame.f_code not in _CALLBACK_CODE_OBJECTS:
                 frame = frame.f_back
+            # __exit__ raises it also if CPython has discarded it, as in a weakref callback of h5netcdf.
+            self._error = error.with_traceback(None)
             if frame is None or self.closed:
                 raise
-            self._error = error.with_traceback(None)
 
     def write(self, data: Any, /) -> int:
         remaining = memoryview(data).cast("B")

@@ -29,15 +29,18 @@ def collect_results(
 
     with session.lock:
         try:
-            release.results = []
+            release.results, session.queue.last_staging_entry = [], None
             run_launches(cast(Callable[..., Launch], begin_launch))
             if is_staging:  # Any later exception in the writer removes the directory that a replay needs.
                 session.waiter.wait_for_level(SyncLevel.LAUNCHES_COMMITTED)
+            session.queue.last_staging_entry = None
             return release.results
         except KeyboardInterrupt:
             # The writer is about to remove the staging directory, which a replay of its launch needs.
             if (entry := session.queue.last_staging_entry) is not None and not session.queue.is_predicting:
                 session.channel.wait_for_commit_or_failure(entry)
+            # A second interrupt skips this, and the writer then keeps the directory.
+            session.queue.last_staging_entry = None
             raise
         finally:
-            release.result_origin, release.results, session.queue.last_staging_entry = None, [], None
+            release.result_origin, release.results = None, []

@@ -12,6 +12,8 @@ import glob
 import os
 import secrets
 import stat
+import threading
+import time
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -19,7 +21,10 @@ from typing import NamedTuple
 
 import xxhash
 
+from reorder.driver.entry import EntryState
+from reorder.driver.frontend.session import get_session
 from reorder.durability import sync_ancestors, sync_path
+from reorder.errors import ClusterError
 from reorder.files.chunk_files import FileWrite, make_conflict_error
 from reorder.files.owners import STAGING_IDLE_TIMEOUT, make_owner_name
 from reorder.files.posix.descriptors import reopen_temporary_files
@@ -39,6 +44,10 @@ from reorder.files.zarr_keys import STAGING_PREFIX, get_publication_rank, is_for
 
 _MAX_NAME_BYTES = 128
 _WRITE_BUFFER_BYTES = 1 << 18
+_COMMIT_POLL_SECONDS = 0.05
+
+_retained_directories: set[str] = set()
+"""The staging directories of interrupted writes whose launches have not committed."""
 
 
 class StagedFileWriter(NamedTuple):
@@ -215,7 +224,26 @@ class Attempt:
         """Complete a publication that was interrupted, and remove the staging directory."""
         with suppress(FileNotFoundError):
             release_lock(os.path.join(self._lock_path, self._owner_name))
-        _remove_staging_directory(self._staging_directory)
+        if self._staging_directory not in _retained_directories:
+            _remove_staging_directory(self._staging_directory)
+
+    def retain_until_commit(self) -> None:
+        """Keep the staging directory while a node loss can replay the launch that wrote to it."""
+        try:
+            (session := get_session()).check_open()
+        except ClusterError:
+            return
+        if (entry := session.queue.last_staging_entry) is None:
+            return
+
+        def remove_after_commit() -> None:
+            while entry.state != EntryState.COMMITTED and not session.is_closed:
+                time.sleep(_COMMIT_POLL_SECONDS)
+            _remove_staging_directory(self._staging_directory)
+            _retained_directories.discard(self._staging_directory)
+
+        _retained_directories.add(self._staging_directory)
+        threading.Thread(target=remove_after_commit, name="reorder-staging", daemon=True).start()
 
 
 def publish_files(attempts: Collection[Attempt]) -> None:
@@ -304,7 +332,7 @@ def begin_attempt(target: str) -> Iterator[Attempt]:
     for prefix in _get_prefixes(target):
         for directory in glob.glob(glob.escape(prefix) + "*"):
             with suppress(OSError):
-                if is_abandoned(directory, STAGING_IDLE_TIMEOUT):
+                if directory not in _retained_directories and is_abandoned(directory, STAGING_IDLE_TIMEOUT):
                     _remove_staging_directory(directory)
         with suppress(OSError):
             os.rmdir(prefix + LOCK_SUFFIX)
@@ -312,5 +340,8 @@ def begin_attempt(target: str) -> Iterator[Attempt]:
     try:
         attempt.create_directories()
         yield attempt
+    except KeyboardInterrupt:
+        attempt.retain_until_commit()
+        raise
     finally:
         attempt.close()
