@@ -22,3 +22,5 @@
   Opening with an fsspec opener looks for sidecar files.
 - **Test:** `tests/optional_packages/test_raster_masks.py`, and `test_failed_sidecar_request_*` in `tests/integration/test_http_versions.py`.
   Each of the four open cases has an expected failure.
+
+Superseded by [Checks of remote rasters](../decisions/remote-raster-checks.md).

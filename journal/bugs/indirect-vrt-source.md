@@ -10,3 +10,5 @@
   each has its own syntax. A nested VRT without the suffix `.vrt`: finding it means opening every source.
 - **Cost:** One more request for each such source in each read.
 - **Test:** `test_replaced_indirect_source_is_detected`, `test_outage_of_an_indirect_source_unmasks_no_value`
+
+Superseded by [Checks of remote rasters](../decisions/remote-raster-checks.md).

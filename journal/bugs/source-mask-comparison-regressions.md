@@ -18,3 +18,5 @@
 - **Test:** In `tests/optional_packages/test_raster_masks.py`: `test_mask_comparison_opens_no_streaming_handle`,
   `test_nested_vrt_without_geotransform_emits_no_warning`, `test_read_installs_no_warning_filter`,
   `test_outage_of_an_unused_nodata_value_is_ignored`, `test_open_vrt_is_read_after_sidecar_files_are_disabled`.
+
+Superseded by [Checks of remote rasters](../decisions/remote-raster-checks.md).

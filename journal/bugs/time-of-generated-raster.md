@@ -7,3 +7,5 @@
 - **Failed attempts:** Requiring equal headers missed a slow service (`slowly_generated_raster_is_refused`, found by the test of the last fixes).
 - **Cost:** One second at such an opening, and at that of a file without an ETag that is under 5 s old.
 - **Test:** `test_time_of_a_generated_response_is_no_version`
+
+Superseded by [Checks of remote rasters](../decisions/remote-raster-checks.md).
