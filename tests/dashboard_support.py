@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from reorder.dashboard.history import EpochEvent
 from reorder.dashboard.snapshot import take_snapshot
-from reorder.dashboard.summary import build_summary
+from reorder.dashboard.summary import build_summary, summarize_variables
 from reorder.deploy.batch.state import Job, JobTable, Phase
 from reorder.protocol.coordination import MemberStatus
 from tests.support import wait_until
@@ -67,4 +67,6 @@ def build_large_summary(client, cluster, node_count):
         epochs=[EpochEvent(snapshot.time, f"evicted {lost.node_id} (connection closed)", [lost], 0)],
     )
     table = JobTable([*jobs, Job("4200", 50, now, state="PENDING", reason="Priority")])
-    return build_summary(snapshot, status, table, client.get_faults(), {})
+    return build_summary(
+        snapshot, status, table, client.get_faults(), summarize_variables(snapshot.values, {})
+    )

@@ -150,8 +150,9 @@ def test_launch_of_a_library_has_the_line_of_the_program(client, tmp_path, monke
     monkeypatch.setitem(sys.modules, library.__name__, library)
     values = ro.ones(8)
     client.sync()
+    wrapper = eval("lambda x: double(x)", {"double": library.double})  # As a decorator generates it.
     lineno = get_next_lineno()
-    values = library.double(values)
+    values = wrapper(values)
     client.sync()
     assert find_line(read_report(client, tmp_path), lineno)["operations"] == ["multiply"]
 

@@ -8,18 +8,19 @@ from pathlib import Path
 from reorder.dashboard.history import SessionHistory
 from reorder.dashboard.page import render_page
 from reorder.dashboard.server import DashboardServer
-from reorder.dashboard.snapshot import take_snapshot
+from reorder.dashboard.snapshot import Snapshot, take_snapshot
 from reorder.dashboard.status import StatusSource
-from reorder.dashboard.summary import Row, build_summary
+from reorder.dashboard.summary import Row, build_summary, summarize_variables
 from reorder.dashboard.variables import find_variable_names
 from reorder.deploy.batch.state import read_job_table
 from reorder.driver.frontend.session import Session
+from reorder.protocol.coordination import ClusterStatus
 from reorder.transport.credentials import ConnectionInfo
 
 CACHE_SECONDS = 0.4
 """The pages that ask within this time get the same summary."""
-MAX_CPU_FRACTION = 0.05
-"""Of one core. A summary that is slower to build, as with 100,000 arrays, is cached for longer."""
+MAX_CPU_FRACTION = 0.01
+"""Of one core. The list of variables takes time in proportion to the arrays, and is cached accordingly."""
 LIVE_STATUS_TIMEOUT, REPORT_STATUS_TIMEOUT = 0.3, 3.0
 
 
@@ -34,6 +35,8 @@ class Dashboard:
         self._server: DashboardServer | None = None
         self._cache_lock = threading.Lock()
         self._cached_summary, self._cache_deadline = b"", 0.0
+        self._variables: Row = {}
+        self._variables_deadline = 0.0
 
     def get_link(self) -> str:
         """The first call starts the server."""
@@ -45,7 +48,9 @@ class Dashboard:
     def write_report(self, path: Path) -> None:
         if not self._session.is_closed:
             self._session.check_open()  # It raises in a fork, which has no I/O thread.
-        path.write_text(render_page(self._build_summary(REPORT_STATUS_TIMEOUT)), "utf-8")
+        snapshot, status = self._collect_state(REPORT_STATUS_TIMEOUT)
+        variables = summarize_variables(snapshot.values, find_variable_names())
+        path.write_text(render_page(self._build_summary(snapshot, status, variables)), "utf-8")
 
     def close(self) -> None:
         if self._server is not None:
@@ -54,16 +59,20 @@ class Dashboard:
     def _encode_summary(self) -> bytes:
         with self._cache_lock:
             if time.monotonic() >= self._cache_deadline:
-                start = time.thread_time()
-                self._cached_summary = json.dumps(
-                    self._build_summary(LIVE_STATUS_TIMEOUT), separators=(",", ":")
-                ).encode()
-                seconds = max(CACHE_SECONDS, (time.thread_time() - start) / MAX_CPU_FRACTION)
-                self._cache_deadline = time.monotonic() + seconds
+                snapshot, status = self._collect_state(LIVE_STATUS_TIMEOUT)
+                if snapshot.time >= self._variables_deadline:
+                    start = time.thread_time()
+                    self._variables = summarize_variables(snapshot.values, find_variable_names())
+                    self._variables_deadline = snapshot.time + (time.thread_time() - start) / MAX_CPU_FRACTION
+                summary = self._build_summary(snapshot, status, self._variables)
+                self._cached_summary = json.dumps(summary, separators=(",", ":")).encode()
+                self._cache_deadline = time.monotonic() + CACHE_SECONDS
             return self._cached_summary
 
-    def _build_summary(self, status_timeout: float) -> Row:
+    def _collect_state(self, status_timeout: float) -> tuple[Snapshot, ClusterStatus | None]:
         status = self._status.get_status(status_timeout) if self._session.is_usable else None
-        snapshot = take_snapshot(self._session, self._history)
-        job_table, faults = read_job_table(self._connection_file), list(self._session.faults)
-        return build_summary(snapshot, status, job_table, faults, find_variable_names())
+        return take_snapshot(self._session, self._history), status
+
+    def _build_summary(self, snapshot: Snapshot, status: ClusterStatus | None, variables: Row) -> Row:
+        job_table = read_job_table(self._connection_file)
+        return build_summary(snapshot, status, job_table, list(self._session.faults), variables)

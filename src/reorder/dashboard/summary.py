@@ -42,7 +42,7 @@ def build_summary(
     status: ClusterStatus | None,
     job_table: JobTable | None,
     faults: Sequence[Fault],
-    variable_names: Mapping[str, list[str]],
+    variables: Row,
 ) -> Row:
     """Times are seconds since the client connected. status is None if no coordinator has answered."""
     elapsed_seconds = snapshot.time - snapshot.profile.start_time
@@ -57,7 +57,7 @@ def build_summary(
         "repairing_shard_count": status.repairing_shard_count if status else 0,
         "window": _limit_rows(_summarize_window(snapshot), MAX_WINDOW_ROWS),
         "lines": _summarize_lines(snapshot),
-        "variables": _summarize_variables(snapshot.values, variable_names),
+        "variables": variables,
         "nodes": _summarize_nodes(snapshot.view.members, status),
         "faults": _summarize_faults(snapshot, faults),
         "events": _summarize_epochs(snapshot, status),
@@ -163,7 +163,7 @@ def _summarize_lines(snapshot: Snapshot) -> Row:
     return {"rows": rows, "count": len(records)}
 
 
-def _summarize_variables(values: Mapping[str, Value], variable_names: Mapping[str, list[str]]) -> Row:
+def summarize_variables(values: Mapping[str, Value], variable_names: Mapping[str, list[str]]) -> Row:
     """The arrays of one variable share a row, and so do the unnamed arrays of one line."""
     groups: defaultdict[tuple[tuple[str, ...], SourceLine | None], list[Value]] = defaultdict(list)
     for register_key, value in values.items():

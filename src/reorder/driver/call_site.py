@@ -83,7 +83,9 @@ def is_program_module(name: str) -> bool:
 def find_program_line(frame: FrameType) -> tuple[str, int] | None:
     """Return the innermost line of the program among the callers of frame. A library's thread has none."""
     for caller, lineno in walk_stack(frame):
-        if is_program_module(get_module_name(caller)):
+        name = get_module_name(caller)
+        is_generated = caller.f_code.co_filename.startswith("<") and name not in sys.modules
+        if not is_generated and is_program_module(name):
             return caller.f_code.co_filename, lineno
     return None
 
