@@ -205,3 +205,16 @@ def test_an_event_loop_of_a_setup_does_not_make_functions_run_unconfined(client)
     statuses = ro.map(lambda _: Path("/proc/self/status").read_text(), range(4))
     own_count = re.search(r"Seccomp_filters:\s*(\d+)", Path("/proc/self/status").read_text())[1]
     assert all(f"Seccomp_filters:\t{int(own_count) + 1}" in status for status in statuses)
+
+
+@pytest.mark.long
+def test_a_retry_reuses_no_tile_from_before_a_setup(client):
+    def add_slowly(tile):
+        time.sleep(0.15)
+        return np.array([6 // int(add_offset(tile)[0])])
+
+    values = ro.asarray(np.array([1, 1, 1, 0]), chunks=1)
+    with pytest.raises(ZeroDivisionError):
+        values.map_blocks(add_slowly, dtype=int)
+    client.register_setup(make_setup(2))
+    assert values.map_blocks(add_slowly, dtype=int).compute().tolist() == [2, 2, 2, 3]

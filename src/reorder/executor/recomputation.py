@@ -27,6 +27,8 @@ def run_recorded_call(
     first_run: FirstRun | None,
 ) -> Outputs:
     """Run call inside the task of request as its own launch would, and return its output."""
+    if call.environment.setups is None:  # A release without setups has recorded the call.
+        call = replace(call, environment=replace(call.environment, setups=()))
     if not setups.can_reach(call.environment.setups):
         raise RestartRequired(call.environment)
     setups.run_setups(call.environment.setups, request.epoch)
