@@ -2,6 +2,8 @@
 
 import subprocess
 import sys
+import threading
+import time
 
 import numpy as np
 import pytest
@@ -192,3 +194,37 @@ def test_pins_of_a_reference_reach_the_next_client(tmp_path, url, operation):
                 client.sync(durable=True, allow_references=True)
         stored[:] = -1
         subprocess.run([sys.executable, "-c", NEXT_CLIENT_PROGRAM, cluster.address, operation], check=True)
+
+
+def test_change_is_detected_in_a_slow_launch_that_loses_a_node(tmp_path, url):
+    def copy_slowly(values):
+        time.sleep(0.1)
+        return values
+
+    values = np.arange(90.0)
+    stored = zarr.create_array(tmp_path, data=values, chunks=(1,))
+    with (
+        ro.LocalCluster(nodes=4, executors_per_node=1, memory_limit="256MiB") as cluster,
+        ro.connect(cluster.address, min_block_elements=1) as client,
+    ):
+        array = ro.from_zarr(url)
+        (timer := threading.Timer(1.5, cluster.kill_node, [0])).start()
+        np.testing.assert_array_equal(ro.map_blocks(copy_slowly, array, dtype=float).compute(), values)
+        timer.join()
+        assert client.get_stats()["recoveries"]
+        stored[:] = -1
+        for index in range(len(values)):
+            with pytest.raises(ro.SourceChangedError, match=f"c/{index} was"):
+                array[index].item()
+
+
+def test_reads_in_the_client_are_compared(client, tmp_path, url):
+    stored = zarr.create_array(tmp_path, data=-VALUES, chunks=(5, 7))
+    array = ro.from_zarr(url)
+    assert array.sum().item() == -VALUES.sum()
+    with pytest.raises(ValueError, match="negative"):
+        ro.map_blocks(require_positive, array, dtype=float)
+    fault, stored[:] = ro.get_fault(), VALUES
+    for read_inputs in (lambda: fault.inputs, fault.rerun_task, fault.find_failures):
+        with pytest.raises(ro.SourceChangedError, match="c/0/0"):
+            read_inputs()

@@ -1,5 +1,7 @@
 """Changes of objects that no listing showed at the opening."""
 
+from contextlib import nullcontext
+
 import numpy as np
 import pytest
 import s3fs
@@ -8,6 +10,7 @@ import zarr
 
 import reorder as ro
 from reorder.files.object_store.fsspec_clients import S3Client
+from reorder.files.zarr_conflicts import PartlyWrittenFiles
 
 pytestmark = [pytest.mark.long, pytest.mark.filterwarnings("ignore::UserWarning")]
 
@@ -63,3 +66,29 @@ def test_changed_object_is_detected_without_a_listing(url, options, monkeypatch)
     stored[2:] = 2
     with pytest.raises(ro.SourceChangedError, match="c/1 was modified"):
         array.compute()
+
+
+@pytest.mark.parametrize("has_conflict", [False, True])
+def test_partly_written_chunk_is_compared_without_a_listing(url, options, monkeypatch, has_conflict):
+    async def refuse_listing(client, prefix):
+        if prefix == "t":
+            raise PermissionError
+        return await list_objects(client, prefix)
+
+    def write_and_check(files):
+        if has_conflict:
+            stored[3] = 7
+        check_unchanged(files)
+
+    xr.Dataset({"t": ("x", np.ones(8))}).to_zarr(
+        url, encoding={"t": {"chunks": (4,)}}, storage_options=options
+    )
+    stored = zarr.open_array(url, path="t", storage_options=options)
+    list_objects, check_unchanged = S3Client.list_objects, PartlyWrittenFiles.check_unchanged
+    monkeypatch.setattr(S3Client, "list_objects", refuse_listing)
+    monkeypatch.setattr(PartlyWrittenFiles, "check_unchanged", write_and_check)
+    opened, update = xr.open_zarr(url, storage_options=options), xr.Dataset({"t": ("x", ro.full(2, 5.0))})
+    with pytest.raises(FileExistsError) if has_conflict else nullcontext():
+        update.to_zarr(url, region={"x": slice(1, 3)}, storage_options=options)
+    assert stored[:4].tolist() == ([1, 1, 1, 7] if has_conflict else [1, 5, 5, 1])
+    assert opened.t.values.tolist() == [1] * 8
