@@ -2,7 +2,7 @@
 
 from unittest.mock import patch
 
-from reorder.driver.core import chains, cut_policy, observation, tables, window
+from reorder.driver.core import chains, cut_policy, durability, observation, tables, window
 from reorder.driver.core import machine as core
 from reorder.protocol import network, tree
 from tests.simulation.node_bugs import accept_old_epochs
@@ -78,6 +78,14 @@ def ignore_kept_intermediate():
     return patch.object(chains.HeldVersions, "record_writes", lambda *arguments: None)
 
 
+def free_superseded_values():
+    def plan_empty_retention(snapshot, committed, changed_keys):
+        return plan_retention(snapshot, committed, changed_keys)._replace(superseded={})
+
+    plan_retention = durability.Snapshot.plan_retention
+    return patch.object(durability.Snapshot, "plan_retention", plan_empty_retention)
+
+
 def accept_output_of_chain():
     return patch.object(chains.Chain, "has_valid_result", True)
 
@@ -91,6 +99,7 @@ PLANTED_BUGS = {
     omit_epoch_check_in_driver: "staggered_epoch",
     report_first_error_to_arrive: None,
     free_version_before_commit: None,
+    free_superseded_values: "stale_snapshots",
     adopt_wrong_prediction: None,
     send_after_link_failure: "lost_message",
     forget_launches_after_rollback_of_drops: "no_members",

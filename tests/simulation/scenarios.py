@@ -195,8 +195,8 @@ SCENARIOS = {
     ),
     "stale_snapshots": Scenario(
         Profile.DESTRUCTIVE,
-        ("save", "map", "assignment", "drop", "sync", "upload", "read", "publish", "unpublish", "copy"),
-        ("fill_disk", "fill_disk", "restart_all_nodes", "lose_power", "kill_driver"),
+        ("save", "save", "assignment", "drop", "sync", "upload", "read", "publish", "unpublish", "copy"),
+        (*["fill_disk"] * 8, *["restart_all_nodes"] * 3, "kill_driver"),
     ),
     "durable_updates": Scenario(
         Profile.CRASHES,
