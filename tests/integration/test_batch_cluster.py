@@ -201,6 +201,19 @@ def test_jobs_are_replaced_while_the_program_holds_the_gil(
 
 
 @pytest.mark.long
+def test_two_jobs_are_replaced_under_a_limit_of_two(start_cluster, scheduler):
+    scheduler.configure(max_running_count=2)
+    cluster = start_cluster(n_workers=2, walltime="00:01:30")
+    with ro.connect(cluster) as client:
+        x = make_array()
+        client.sync()
+        wait_until(lambda: set(scheduler.get_states()[:2]).isdisjoint(["PENDING", "RUNNING"]), timeout=120)
+        check_array(x + 0)
+        client.sync()
+    assert scheduler.get_states()[:2] == ["CANCELLED"] * 2
+
+
+@pytest.mark.long
 def test_adapt_grows_under_load_and_shrinks_once(start_cluster, scheduler):
     cluster = start_cluster()
     cluster.adapt(maximum_jobs=4, interval="2s", wait_count=2)

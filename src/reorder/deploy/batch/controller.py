@@ -323,25 +323,25 @@ class JobController:
         if jobs := policy.select_overdue_drain(table, status, overdue_jobs):
             self._start_drain(jobs)
         elif not table.select_jobs(Phase.STARTING):
-            self._handle_last_jobs(overdue_jobs, now)
+            self._handle_undrainable_jobs(overdue_jobs, now)
+
+    def _handle_undrainable_jobs(self, jobs: list[Job], now: float) -> None:
+        """jobs are near their wall time, and too few others run for a drain."""
+        table = self._table
+        serving_count = len(table.select_jobs(Phase.SERVING))
+        is_each_job_a_replica = 1 < serving_count == table.node_count == table.replica_count
+        if is_each_job_a_replica and not self._status.repairing_shard_count:
+            # A limit on running jobs may be what delays the replacement.
+            self._cancel_jobs(jobs[:1])
+        if not is_each_job_a_replica or len(jobs) == serving_count:
+            self._handle_last_jobs(jobs, now)
 
     def _handle_last_jobs(self, jobs: list[Job], now: float) -> None:
-        """jobs are near their wall time, and no other jobs can take their data.
-
-        This is the last point at which the data can be written to storage that outlasts the jobs.
-        """
+        """The arrays end with jobs, unless a replacement joins. This is the last time to write them out."""
         table = self._table
-        has_full_copies = 1 < len(jobs) == table.node_count == table.replica_count
-        if (
-            has_full_copies
-            and not self._status.repairing_shard_count
-            and not table.select_jobs(Phase.LEAVING)
-        ):
-            # Each job has all the data, and a limit on running jobs may be what delays the replacements.
-            self._cancel_jobs(jobs[:1])
         self._warn_once(
-            f"Jobs {', '.join(job.job_id for job in jobs)} are near their wall time, and no running job can "
-            "take their arrays. Write the results that you need to files.",
+            f"The wall time of job_ids=[{', '.join(job.job_id for job in jobs)}] is near, and no job can "
+            "take their arrays yet. Write the results that you need to files.",
             f" Time left: {jobs[0].get_remaining_seconds(now):.0f} s. {table.describe_absent_jobs()}",
         )
 
