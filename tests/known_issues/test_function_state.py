@@ -25,7 +25,6 @@ from tests.integration.test_unnamed_state import COMPUTED_IMPORT_PROGRAM
 from tests.integration.test_user_modules import write_module as write_module
 
 pytestmark = pytest.mark.long
-OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError)
 
 
 def test_a_changed_cached_object_of_a_package_reaches_tasks(client, install_module):
