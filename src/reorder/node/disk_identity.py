@@ -147,3 +147,4 @@ class DiskIdentity:
         for path in _list_token_files(self._directory).values():
             path.rename(token_path)
         token_path.touch(0o600)
+        token_path.write_text(f"{token}\n")
