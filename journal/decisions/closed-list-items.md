@@ -1,7 +1,7 @@
 # Items, results and sets: a closed list
 
 **Problem.** Release 0.4 replayed in tasks what the iterator of `ro.map` had changed, guessed which globals a returned closure should have,
-and rebuilt the hash tables of sets. Each had limits with a silent fallback: 9 known issues, and 682 lines in four modules.
+and gave some sets another type. Each had limits with a silent fallback: 9 known issues, and 682 lines in four modules.
 
 ## The iterator
 
@@ -27,11 +27,17 @@ advanced the generators among the elements.
 
 ## Sets
 
-Sets travel as plain sets. The pickle follows the client's order, so its key is as stable as before. Executors share a hash seed, so equal pickles give one
-order, unless an element hashes by address. Such a launch is irreproducible in the executor: it commits before it is observed and is not reused. Setting
-`is_irreproducible` in the manifest instead would refuse a result that does not fit, although digests verify each later run of it.
+A task that stacks `for name in NAMES`, and a client that labels with `list(NAMES)`, must agree. The client's hash seed is random, so a plain set does not.
 
-Stored descriptions that name the old constructors load as plain sets. If their function depends on the order, recomputing it raises `RecomputationError`.
+| Option | Result |
+| --- | --- |
+| Plain sets, and a launch is irreproducible if an element hashes by address | Built and reverted. The labels were silently wrong, and a stored result of release 0.4 could not be computed again |
+| Always a subclass that iterates in the client's order | `type(value) is set` is silently false, and stored descriptions still need `fill_in_order` |
+| Always an exact set, whose table is laid out with temporary elements | Quadratic: 64 elements take a table of 2 MiB |
+| **As in release 0.4, the layout for small sets and the subclass for others. Code that contains `is set` or `is frozenset` gets the layout up to 128 elements, and a refusal beyond** | Chosen |
+
+A frozenset was thought impossible to lay out, since nothing can be removed from it. `symmetric_difference` does remove in place from the frozenset that it builds.
+A test of the exact type through an alias of `set`, or in an installed library, is not recognized.
 
 ## Changed tests
 
@@ -42,4 +48,3 @@ Stored descriptions that name the old constructors load as plain sets. If their 
 | `test_a_returned_lambda_has_the_globals_of_the_client`, `test_an_indirect_helper_keeps_the_globals_of_its_task`, `test_the_helper_of_a_returned_lambda_keeps_the_state_of_its_task` | The refusal |
 | The tests of a helper in a returned object array and DataFrame | The script's own function without the closure, and the refusal with it |
 | `test_map_iterators.py`, `test_item_settings.py`, the rest of `test_function_globals.py` | The refusal where they required a replay or a copy. Those of the deleted limits are deleted |
-| The tests of sets in `test_object_graph.py` | Equal elements and the exact type, without the client's order |

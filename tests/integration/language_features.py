@@ -149,8 +149,8 @@ FEATURES = {
         class Bias(Correction): pass
         class Drift(Correction): pass
         def function(item):
-            names = [season.name for season in WARM_SEASONS] + [part.__name__ for part in CORRECTIONS]
-            return sorted(names), type(MONTHS) is set
+            names = [season.name for season in WARM_SEASONS], [part.__name__ for part in CORRECTIONS]
+            return names, type(MONTHS) is set
         ITEMS = [0]
     """,
     "singletons": """
@@ -244,11 +244,11 @@ FEATURES = {
         SCALE = 2
         function, ITEMS = (lambda item: getattr(sys.modules[__name__], item, 1)), ["SCALE", "OFFSET"]
     """,
-    "sets of strings": """
+    "set order": """
         NAMES = {f"name_{index}" for index in range(20)}
         class Model:
             names = {"all": frozenset(NAMES)}
-        function = lambda item: list(map(sorted, [NAMES, Model.names["all"], item]))
+        function = lambda item: (list(NAMES), list(Model.names["all"]), list(item), NAMES)
         ITEMS = [set(NAMES)]
     """,
     "filled caches": """

@@ -1,5 +1,6 @@
 """A task loads one copy of the user's objects, with the structure that they have in the client."""
 
+import copy
 import csv
 import functools
 import importlib
@@ -393,15 +394,52 @@ def test_an_interning_class_with_getnewargs_loads_in_tasks(
 
 
 @pytest.mark.parametrize("set_type", [set, frozenset])
-@pytest.mark.parametrize("length", [2, 100])
-def test_a_captured_set_has_its_type_and_elements(client, set_type, length):
-    values = set_type([int, *map(str, range(length - 1))])
-    assert ro.map(lambda _: (type(values) is set_type, values), [0]) == [(True, values)]
+def test_the_type_of_a_large_captured_set_equals_the_builtin_type(client, set_type):
+    def describe_set(_):
+        value_type = type(values)
+        tests = (
+            value_type == set_type,
+            value_type != set_type,
+            value_type in (set,),
+            value_type in {frozenset},
+        )
+        return *tests, value_type.__name__, values.__class__ is set_type, list(values), copy.deepcopy(values)
+
+    values = set_type(map(str, range(100)))
+    assert ro.map(describe_set, [0]) == [describe_set(0)]
 
 
-def test_all_tasks_iterate_over_a_captured_set_of_strings_in_one_order(client):
-    names = set(map(str, range(100)))
-    assert len(set(ro.map(lambda _: tuple(names), range(24)))) == 1
+@pytest.mark.parametrize("length", [2, 3, 7, 20, 64])
+def test_a_captured_set_has_the_exact_type_and_the_clients_order(client, length):
+    values = {int, *map(str, range(length - 1))}
+    assert ro.map(lambda _: (type(values) is set, list(values), "0" in values), [0]) == [
+        (True, list(values), True)
+    ]
+
+
+@pytest.mark.parametrize("set_type", [set, frozenset])
+@pytest.mark.parametrize("length", [2, 5, 20, 128])
+def test_a_function_that_tests_for_the_exact_type_of_a_set_has_the_clients_order(client, set_type, length):
+    def describe_set(_):
+        return type(values) is set, type(values) is frozenset, list(values), values == set(map(str, values))
+
+    values = set_type(map(str, range(length)))
+    assert ro.map(describe_set, [0]) == [describe_set(0)]
+
+
+def test_a_test_for_the_exact_type_of_a_large_set_raises(client):
+    values = set(map(str, range(129)))
+    with pytest.raises(pickle.PicklingError, match="Use isinstance"):
+        ro.map(lambda _: type(values) is set, [0])
+    with pytest.raises(pickle.PicklingError, match="Use isinstance"):
+        ro.map(lambda item: type(item) is set, [values])
+
+
+@pytest.mark.parametrize("length", [6, 500])
+def test_the_client_can_label_what_a_task_has_stacked_in_the_order_of_a_set(client, length):
+    names = set(map(str, range(length)))
+    stacked = ro.zeros(length, chunks=-1).map_blocks(lambda tile: tile + [int(name) for name in names])
+    assert stacked.compute().tolist() == list(map(int, names))
 
 
 @pytest.mark.parametrize("location", LOCATIONS)

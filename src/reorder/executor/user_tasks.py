@@ -234,7 +234,6 @@ class UserTaskMonitor:
         # The same code can change one argument and not another.
         record = get_function_record(xxh3_64_intdigest(data[:MAX_COMPARED_KERNEL_BYTES]))
         is_suspect = manifest.is_irreproducible or manifest.has_untracked_file_access or not self._can_verify
-        is_suspect |= manifest.has_unstable_set and not stage.digested  # Digests verify each later run.
         kernel, initial_state, checks_state = None, None, False
         try:
             self._process_state.set_variables(self._settings.variables, self._settings.unsent_variables)

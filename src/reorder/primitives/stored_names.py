@@ -7,7 +7,6 @@ _MOVED_MODULES = {
     "reorder.primitives.code_loading": "reorder.user_code.code_loading",
     "reorder.primitives.module_state": "reorder.user_code.module_state",
     "reorder.primitives.user_modules": "reorder.user_code.user_modules",
-    "reorder.user_code.set_layout": "reorder.user_code.substitutes",
 }
 """The present name, by the name in the pickles of an earlier release."""
 

@@ -6,12 +6,10 @@ The resulting CodeManifest is all that the driver and the executors know about a
 import os
 import re
 import sys
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
-from enum import Enum
 from functools import cache, wraps
 from importlib import metadata
-from numbers import Number
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, ParamSpec, TypeVar
 
@@ -100,8 +98,6 @@ class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
     """As in untracked_access.py."""
     can_change_process: bool = True
     """False if purity.is_self_contained proves that a task leaves nothing in its executor."""
-    has_unstable_set: bool = False
-    """It captures a set whose order can depend on addresses, and so differ between two runs of a task."""
     can_read_files: bool = False
     """Its launch waits also in deferred mode, as in deferral.py."""
 
@@ -138,13 +134,6 @@ def declare_irreproducible(function: Callable[_Parameters, _Result]) -> Callable
 
     setattr(call_function, _IRREPRODUCIBLE_ATTRIBUTE, True)
     return call_function
-
-
-def _has_stable_hash(value: Any) -> bool:
-    """All executors have one hash seed. The hash of NaN is its address."""
-    if type(value) in (tuple, frozenset):
-        return all(map(_has_stable_hash, value))
-    return isinstance(value, str | bytes | Enum) or (isinstance(value, Number) and bool(value == value))
 
 
 def _find_attributes(class_object: type, names: set[str]) -> set[str]:
@@ -197,7 +186,7 @@ class Classifier:
         """Both are of the functions and classes that are pickled by name."""
         self._has_user_code = self._has_uninstalled_code = False
         self._has_attribute_store = self._is_irreproducible = self._can_cache_generator = False
-        self._has_unstable_set = self._names_file_operation = False
+        self._names_file_operation = False
 
     def record_string(self, text: str) -> None:
         if "/" in text or "." in text:
@@ -236,9 +225,6 @@ class Classifier:
     def record_generator(self, generator: object) -> None:
         """Every distribution of SciPy holds a global generator, whose real use an executor detects."""
         self._is_irreproducible |= not is_global_generator(generator)
-
-    def record_set(self, elements: Collection[Any]) -> None:
-        self._has_unstable_set |= len(elements) > 1 and not all(map(_has_stable_hash, elements))
 
     def record_handle(self) -> None:
         """The state of an object that a setup has created outlasts a task."""
@@ -323,7 +309,6 @@ class Classifier:
             or not are_modules_deferred(
                 [*self._defining_module_names, *self._module_names, *library_modules]
             ),
-            has_unstable_set=self._has_unstable_set,
             has_indirect_values=self.has_indirect_values,
             can_change_process=bool(sources) or not is_self_contained(function),
             has_untracked_file_access=has_untracked_file_access(

@@ -83,7 +83,7 @@ from reorder.user_code.reductions import (
     reduce_view,
 )
 from reorder.user_code.setups import get_handle, setup_handles
-from reorder.user_code.substitutes import Substitutes
+from reorder.user_code.substitutes import CapturedSet, Substitutes, has_exact_set_test
 from reorder.user_code.task_scope import refuse_imports
 from reorder.user_code.user_modules import (
     collect_sources,
@@ -220,9 +220,9 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return None
         if id(value) in self.watched_ids:
             self.watched_ids[id(value)] = True
-        if type(value) in (set, frozenset):
-            self._classifier.record_set(value)
-        return self._substitutes.find_substitute(value) if type(value) is float else None
+        if value is CapturedSet:  # An item of map holds an instance.
+            self._substitutes.has_set_subclass = True
+        return self._substitutes.find_substitute(value) if type(value) in (float, set, frozenset) else None
 
     def reducer_override(self, value: Any) -> Any:
         value_type = type(value)
@@ -335,6 +335,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             function.__code__, function.__code__.co_filename
         )
         if self._classifier.record_code(function.__code__):
+            self._substitutes.requires_exact_sets |= has_exact_set_test(function.__code__)
             self._record_imports(function)
         arguments = list_function_arguments(function, self._get_namespace(function, facts), self._cells)
         if function in self._deferred_methods:

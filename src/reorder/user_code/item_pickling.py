@@ -25,6 +25,7 @@ from reorder.user_code.named_callables import is_numba_object
 from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, SCALAR_TYPES, is_code
 from reorder.user_code.random_streams import is_global_generator, reduce_generator
 from reorder.user_code.reductions import list_function_arguments
+from reorder.user_code.substitutes import CapturedSet
 from reorder.user_code.user_modules import get_package_name, is_user_code
 
 _PICKLING_PACKAGES = sys.stdlib_module_names | {"cloudpickle", "numpy", "reorder"}
@@ -37,6 +38,7 @@ class SharedObjects:
         self.values: list[Any] = []
         self.forced_ids: set[int] = set()
         """Of the objects that are shared although they are no code."""
+        self.has_set_subclass = False
         self._indices: dict[int, int] = {}
         self._templates: dict[tuple[int, int], FunctionType] = {}
 
@@ -91,6 +93,9 @@ class _ItemPickler(CodePickler):
     def pickle_item(self, item: object, states: list[tuple[Any, Any]] | None) -> PickledItem:
         self._substitutes.add_user_values([item])
         self.dump(item)
+        if self._substitutes.has_set_subclass and not self._shared.has_set_subclass:
+            self._shared.has_set_subclass = True
+            self._shared.values.append(CapturedSet)  # The function's pickler checks the code for it.
         states = list_generator_states(self._generators) if states is None else states
         mutable_objects = dict(self._mutable_objects)
         self.dump((states, self._classifier.list_named_paths()))

@@ -1,31 +1,118 @@
-"""Keeps the identity of np.nan, for which a pickler calls no reducer.
+"""Keeps the order of the user's sets and the identity of np.nan, for which a pickler calls no reducer.
 
 Stored array descriptions can name the public functions and classes of this module.
 """
 
+import dis
 import gc
 import io
 import math
 import pickle
-from collections.abc import Iterable
-from functools import partial
-from types import SimpleNamespace
+from collections.abc import Iterable, Iterator
+from functools import lru_cache, partial
+from itertools import pairwise
+from operator import is_
+from types import CodeType, SimpleNamespace
 from typing import Any
 
 import numpy as np
 
+from reorder.user_code.cache_entries import list_plain_data
+from reorder.user_code.object_graph import SCALAR_TYPES
 from reorder.user_code.reductions import PickledCall
-from reorder.user_code.user_modules import is_user_code
+from reorder.user_code.set_layout import create_frozenset, fill_in_order
+from reorder.user_code.user_modules import is_user_code, iterate_code
 
+MAX_LAYOUT_COST = 64**2
+"""The sum of the squared lengths of the sets of one pickle that fill_in_order builds."""
+MAX_REQUIRED_LAYOUT_COST = 128**2
+"""The same for a function that tests for the exact type, whose frozensets count too."""
 _NAN_IDS = (id(np.nan), id(math.nan))
 
-# Descriptions that release 0.4 stored name these four. They now give plain sets.
-CapturedSet = set
-fill_set = fill_in_order = set.update
+
+class _BuiltinAlias(type):
+    """Each of its classes equals its base_type and has that name. Only the operator "is" tells them apart."""
+
+    base_type: Any
+
+    def __init__(cls, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        cls.__name__ = cls.base_type.__name__
+
+    def __eq__(cls, other: object) -> bool:
+        return other is cls or other is cls.base_type
+
+    def __hash__(cls) -> int:
+        return hash(cls.base_type)
 
 
-def create_set(elements: tuple[Any, ...], is_frozen: bool) -> set[Any] | frozenset[Any]:
-    return frozenset(elements) if is_frozen else set(elements)
+class _ClientOrder:
+    """Iterates in the client's order, which depends on its hash seed, while the elements are unchanged."""
+
+    base_type: Any
+    order: Any = ()
+    __class__: Any = property(lambda self: self.base_type)
+
+    def __iter__(self: Any) -> Iterator[Any]:
+        is_unchanged = len(self) == len(self.order) and self.issuperset(self.order)
+        elements: Iterable[Any] = self.order if is_unchanged else self.base_type.__iter__(self)
+        return iter(elements)
+
+    def __repr__(self: Any) -> str:
+        text = "{" + ", ".join(map(repr, self)) + "}" if self else "set()"
+        return text if self.base_type is set else f"frozenset({text})"
+
+    def __reduce__(self: Any) -> tuple[Any, ...]:
+        return self.base_type, (list(self),)
+
+
+class CapturedSet(_ClientOrder, set[Any], metaclass=_BuiltinAlias):
+    base_type = set
+
+
+class CapturedFrozenSet(_ClientOrder, frozenset[Any], metaclass=_BuiltinAlias):
+    base_type = frozenset
+
+
+def create_set(elements: tuple[Any, ...], is_frozen: bool) -> Any:
+    """The result has the exact built-in type if that has the same order in this process."""
+    result = (frozenset if is_frozen else set)(elements)
+    if all(map(is_, result, elements)):
+        return result
+    ordered = (CapturedFrozenSet if is_frozen else CapturedSet)(elements)
+    ordered.order = elements
+    return ordered
+
+
+def fill_set(result: CapturedSet, elements: tuple[Any, ...]) -> None:
+    result.update(elements)
+    result.order = elements
+
+
+class _PickledSet:
+    def __init__(self, value: set[Any] | frozenset[Any], has_exact_type: bool) -> None:
+        self._value, self._has_exact_type = value, has_exact_type
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        elements, is_frozen = tuple(self._value), isinstance(self._value, frozenset)
+        if self._has_exact_type and is_frozen:
+            return create_frozenset, (elements,)
+        if self._has_exact_type:
+            return set, (), elements, None, None, fill_in_order
+        if is_frozen or list_plain_data(elements) or SCALAR_TYPES.issuperset(map(type, elements)):
+            return create_set, (elements, is_frozen)
+        return CapturedSet, (), elements, None, None, fill_set  # An element may refer to the set.
+
+
+@lru_cache(maxsize=4096)
+def has_exact_set_test(code: CodeType) -> bool:
+    """Return whether code contains "is set" or "is frozenset", which a subclass cannot satisfy."""
+    return any(
+        second.opname == "IS_OP" and first.opname == "LOAD_GLOBAL" and first.argval in ("set", "frozenset")
+        for part in iterate_code(code)
+        if "set" in part.co_names or "frozenset" in part.co_names
+        for first, second in pairwise(dis.get_instructions(part))
+    )
 
 
 def get_nan(is_numpy: bool) -> float:
@@ -37,30 +124,45 @@ def substitute_nan(number: object) -> Any:
 
 
 class Substitutes:
-    """Only the user's own values are searched, not the objects of a library."""
+    """The sets inside the objects of a library are left alone, since it may require the exact type."""
 
     def __init__(self) -> None:
         self._pending: list[Any] = []
         self._user_values: dict[int, Any] = {}
         self._calls: dict[int, object] = {}
         """By the id of the value that each stands for."""
+        self._layout_cost = 0
+        self.requires_exact_sets = self.has_set_subclass = False
 
     def add_user_values(self, values: Iterable[Any]) -> None:
         self._pending += values
 
     def find_substitute(self, value: Any) -> object:
-        if id(value) not in _NAN_IDS:
+        if not (id(value) in _NAN_IDS or (type(value) in (set, frozenset) and len(value) > 1)):
             return None
         while self._pending and id(value) not in self._user_values:
             if id(item := self._pending.pop()) not in self._user_values:
                 self._user_values[id(item)] = item
                 self._pending += gc.get_referents(item) if _is_user_container(type(item)) else ()
         if id(value) in self._user_values and id(value) not in self._calls:
-            self._calls[id(value)] = substitute_nan(value)
+            self._calls[id(value)] = substitute_nan(value) if type(value) is float else self._wrap_set(value)
         return self._calls.get(id(value))
+
+    def _wrap_set(self, value: set[Any] | frozenset[Any]) -> _PickledSet:
+        max_cost = MAX_LAYOUT_COST if type(value) is set else 0
+        max_cost = MAX_REQUIRED_LAYOUT_COST if self.requires_exact_sets else max_cost
+        has_exact_type = self._layout_cost + len(value) ** 2 <= max_cost
+        self.has_set_subclass |= not has_exact_type
+        self._layout_cost += len(value) ** 2 if has_exact_type else 0
+        return _PickledSet(value, has_exact_type)
 
     def wrap_pickle(self, data: bytes) -> bytes:
         """Return a plain pickle, given one whose persistent ids are results of find_substitute."""
+        if self.requires_exact_sets and self.has_set_subclass:
+            raise pickle.PicklingError(
+                "the function tests 'is set' or 'is frozenset', but a set that it receives would be an "
+                "instance of a subclass, which keeps the order of this process. Use isinstance"
+            )
         return pickle.dumps(PickledCall(load_with_substitutes, data), protocol=5) if self._calls else data
 
 
