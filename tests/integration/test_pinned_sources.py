@@ -115,10 +115,10 @@ def test_change_is_not_written(client, tmp_path, url):
     assert not (tmp_path / "result").exists()
 
 
-def test_chunkings_of_an_engine_with_a_hidden_input_share_their_pins(client, tmp_path):
+def open_hidden_file(path, shape):
     class HiddenArray(xr.backends.BackendArray):
         def __init__(self, path):
-            self.path_parts, self.shape, self.dtype = [path[:-1], path[-1]], VALUES.shape, VALUES.dtype
+            self.path_parts, self.shape, self.dtype = [path[:-1], path[-1]], shape, VALUES.dtype
 
         def __getitem__(self, key):
             return np.fromfile("".join(self.path_parts)).reshape(self.shape)[key.tuple]
@@ -127,8 +127,12 @@ def test_chunkings_of_an_engine_with_a_hidden_input_share_their_pins(client, tmp
         def open_dataset(self, filename_or_obj, *, drop_variables=None):
             return xr.Dataset({"t": (("y", "x"), indexing.LazilyIndexedArray(HiddenArray(path)))})
 
+    return xr.open_dataset("name", engine=HiddenBackend)
+
+
+def test_chunkings_of_an_engine_with_a_hidden_input_share_their_pins(client, tmp_path):
     VALUES.tofile(path := str(tmp_path / "t.bin"))
-    opened = xr.open_dataset("name", engine=HiddenBackend)
+    opened = open_hidden_file(path, VALUES.shape)
     np.testing.assert_array_equal(opened.t.chunk(y=4, x=3)[5:].values, VALUES[5:])
     np.where(VALUES[8, 1] == VALUES, 0, VALUES).tofile(path)
     np.testing.assert_array_equal(opened.t[7::-2, [5, 0]].chunk(y=1).values, VALUES[7::-2, [5, 0]])
@@ -228,3 +232,15 @@ def test_reads_in_the_client_are_compared(client, tmp_path, url):
     for read_inputs in (lambda: fault.inputs, fault.rerun_task, fault.find_failures):
         with pytest.raises(ro.SourceChangedError, match="c/0/0"):
             read_inputs()
+
+
+def test_task_reports_the_digests_of_many_cells(client, tmp_path):
+    """The report exceeds MAX_REMOTE_INLINE_BYTES. The first chunking sets the cells."""
+    length = 4_000
+    np.ones(length).tofile(path := tmp_path / "t.bin")
+    opened = open_hidden_file(str(path), (1, length))
+    opened.t.chunk(x=1)
+    assert opened.t.chunk(-1).sum().item() == length
+    np.append(np.ones(length - 1), 2).tofile(path)
+    with pytest.raises(ro.SourceChangedError, match=f":{length}] was modified"):
+        opened.t.chunk(-1).sum().item()

@@ -63,9 +63,9 @@ class TaskOutput(Struct, frozen=True, array_like=True):
 
     key: TaskKey
     channel: str
-    """One of STREAM_CHANNELS, RESULT_CHANNEL, or the qualified name of a warning category."""
+    """One of STREAM_CHANNELS, RESULT_CHANNEL, PIN_CHANNEL, or the qualified name of a warning category."""
     text: Any
-    """A str, or on RESULT_CHANNEL also a buffer. msgspec cannot decode a union of the two."""
+    """A str, or on RESULT_CHANNEL and PIN_CHANNEL a buffer. msgspec cannot decode a union of the two."""
 
 
 class ResultLease(Struct, frozen=True, array_like=True):

@@ -302,6 +302,7 @@ class RetireTree:
 def _remove_repeated_warnings(outputs: list[TaskOutput]) -> list[TaskOutput]:
     distinct: dict[object, TaskOutput] = {}
     for index, output in enumerate(outputs):
-        is_text = output.channel in (*STREAM_CHANNELS, RESULT_CHANNEL)
-        distinct.setdefault(index if is_text else (output.key[:2], output.channel, output.text), output)
+        # A large buffer is a writable memoryview, which has no hash.
+        is_kept = output.channel in (*STREAM_CHANNELS, RESULT_CHANNEL) or not isinstance(output.text, str)
+        distinct.setdefault(index if is_kept else (output.key[:2], output.channel, output.text), output)
     return list(distinct.values())
