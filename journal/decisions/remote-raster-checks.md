@@ -38,7 +38,7 @@ Against a local HTTP server, with 2 executors. The machine was loaded, so the ti
 ## Limits
 
 - A change that keeps the size, between the first reads of two regions, gives old values in one and new ones in the other, as for any pinned source.
-- Whether a VRT uses masks is read from its XML, which misses a remote nested VRT without the suffix `.vrt`.
+- Whether a VRT uses masks is read from its XML, and assumed if a remote source has an unknown suffix. That misses a nested VRT that is named like a TIFF.
 - `list_open_datasets` holds the GIL, but another thread that is already inside GDAL could close a dataset during the listing. Only reads in the client
   of a VRT that uses masks are exposed. No crash was seen, and none was provoked.
 

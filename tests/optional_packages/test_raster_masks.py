@@ -308,10 +308,12 @@ def test_answer_for_an_absent_sidecar_file(tmp_path, response):
         assert opened.count().item() == IS_VALID.size
 
 
-def test_source_below_a_vrt_without_its_suffix_is_checked(tmp_path, server_url):
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_source_below_a_vrt_without_its_suffix_is_checked(tmp_path, server_url, is_remote):
     write_masked_raster(tmp_path / "a.tif")
     inner_path = write_vrt(tmp_path / "inner.xml", f"/vsicurl/{server_url}/a.tif")
-    with open_masked(write_vrt(tmp_path / "a.vrt", inner_path, uses_mask=False), CHUNKS) as opened:
+    inner_name = f"/vsicurl/{server_url}/inner.xml" if is_remote else inner_path
+    with open_masked(write_vrt(tmp_path / "a.vrt", inner_name, uses_mask=False), CHUNKS) as opened:
         assert_mask_survives_fault(opened, tmp_path / "a.tif.msk.outage")
         write_masked_raster(tmp_path / "a.tif", 2)
         with pytest.raises(ro.SourceChangedError):

@@ -35,6 +35,7 @@ _DRIVER_PREFIX_PATTERN = re.compile(r'^\w+:(?:\w+:)*(?:"(/vsi.*)".*|(/vsi.*))')
 """Matches names such as GTIFF_DIR:1:/vsis3/bucket/a.tif and NETCDF:"/vsis3/bucket/a.nc":t."""
 _URL_PATTERN = re.compile(r"(ftp|https?)://|/vsi(web)?hdfs/")
 _VRT_NAME_PATTERN = re.compile(r"^vrt://|\.vrt(\?|$)", re.IGNORECASE)
+_KNOWN_SUFFIX_PATTERN = re.compile(r"\.(hgt|img|jp2|jpe?g|msk|ovr|png|tiff?|vrt)(\?|$)", re.IGNORECASE)
 _UNLISTED_SOURCE_DRIVERS = ("GTI", "STACIT", "STACTA", "WCS", "WMS", "WMTS")
 """Their local file describes sources that GDAL's list of files omits."""
 
@@ -291,6 +292,12 @@ def _split_slices(slices: Slices, shape: Sequence[int], pool_size: int) -> tuple
     return axis, [(*slices[:axis], half, *slices[axis + 1 :]) for half in halves]
 
 
+def _may_hide_masks(name: str) -> bool:
+    """The XML of vrt:// has a mask only if GDAL found that of its source. An unknown file may be a VRT."""
+    is_unknown = is_remote_name(name) and not _KNOWN_SUFFIX_PATTERN.search(name)
+    return is_unknown or "vrt://" in name
+
+
 def has_remote_inputs(dataset: Any, names: Iterable[str]) -> bool:
     """names are the files of a dataset of rasterio, and those of its nested VRTs."""
     return dataset.driver in _UNLISTED_SOURCE_DRIVERS or any(
@@ -310,10 +317,8 @@ def identify_remote_raster(dataset: Any, names: Collection[str], token: bytes) -
     )
     _cache_validators[token] = None if is_versioned else _get_validator(headers)
     xml = _read_vrt_xml(dataset, names)
-    # The XML of vrt:// has a mask only if GDAL has found that of its source.
-    uses_nodata = (
-        "MaskBand" in xml or dataset.driver == "GTI" or any("vrt://" in name for name in (url, *names))
-    )
+    uses_nodata = "MaskBand" in xml or dataset.driver == "GTI"
+    uses_nodata |= has_sources and any(map(_may_hide_masks, (url, *names)))
     return RemoteRaster(
         url,
         paths,
