@@ -10,7 +10,7 @@ from reorder.errors import SourceChangedError
 from reorder.files import pinned_source
 from reorder.files.object_store.snapshots import ObjectSnapshot
 from reorder.files.object_store.store_client import StoreClient
-from reorder.files.pinned_source import PinnedSource, choose_cells
+from reorder.files.pinned_source import CellLimits, PinnedSource, choose_cells
 from reorder.files.zarr_metadata import get_layout
 from reorder.files.zarr_source import ZarrSource
 from reorder.primitives import pins
@@ -36,7 +36,9 @@ def test_changed_element_is_detected_by_any_selection(shape, monkeypatch):
     for _ in range(100):
         values = np.array(generator.random(shape))
         tiles = tuple(make_regular_chunks(length, int(generator.integers(1, length + 1))) for length in shape)
-        source = PinnedSource(values, Pins("t"), choose_cells(tiles, int(generator.integers(1, 30))))
+        source = PinnedSource(
+            values, Pins("t"), choose_cells(tiles, CellLimits(int(generator.integers(1, 30))))
+        )
         index = tuple(int(generator.integers(length)) for length in shape)
         for _ in range(2):
             slices = draw_slices(generator, shape, index)
@@ -47,7 +49,7 @@ def test_changed_element_is_detected_by_any_selection(shape, monkeypatch):
 
 
 def test_cells_lie_within_tiles_and_within_one_step_of_the_leading_axis():
-    assert choose_cells((((10, 1),), ((100, 2),), ((64, 1),)), 4096) == (
+    assert choose_cells((((10, 1),), ((100, 2),), ((64, 1),)), CellLimits(4096)) == (
         ((1, 10),),
         ((64, 1), (36, 1), (64, 1), (36, 1)),
         ((64, 1),),

@@ -64,10 +64,14 @@ class H5netcdfVariable:
 
     def _read_values(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         if not isinstance(self.file, str):
-            return np.asarray(self._remote_dataset[self.variable_path][slices])
+            return np.asarray(self.get_variable()[slices])
         # An open HDF5 file holds a lock that would make the user's next write to it fail.
         with self._open_dataset() as dataset:
             return np.asarray(dataset[self.variable_path][slices])
+
+    def get_variable(self) -> Any:
+        """Only for a file of fsspec, which stays open."""
+        return self._remote_dataset[self.variable_path]
 
     @cached_property
     def _remote_dataset(self) -> Any:

@@ -15,13 +15,16 @@ from reorder.primitives.pins import Pins, compute_chunk_digest
 from reorder.primitives.tiling import get_max_chunk, merge_runs
 from reorder.protocol.grid import Grid, decode_chunks, get_bounds, get_grid_shape, make_regular_chunks
 
-MAX_CELL_COUNT = 1 << 22
-"""A larger variable gets larger cells, which limits its table of pins to about 64 MiB."""
+
+class CellLimits(NamedTuple):
+    min_element_count: int
+    max_cell_count: int = 1 << 22
+    """A larger variable gets larger cells. A cell that has been read takes 16 bytes in the client."""
 
 
-def choose_cells(tiles: Grid, min_element_count: int) -> Grid:
+def choose_cells(tiles: Grid, limits: CellLimits) -> Grid:
     """Divide tiles into cells that are square in the last two axes, and short in the others."""
-    budget = max(min_element_count, prod(get_grid_shape(tiles)) // MAX_CELL_COUNT)
+    budget = max(limits.min_element_count, prod(get_grid_shape(tiles)) // limits.max_cell_count)
     lengths = [max(1, get_max_chunk(chunks)) for chunks in tiles]
     for axis in reversed(range(len(lengths))):
         limit = budget // min(lengths[-2], isqrt(budget)) if 0 < axis == len(lengths) - 1 else budget
@@ -109,6 +112,8 @@ class PinnedOpening:
 
     def __init__(self) -> None:
         self._state: tuple[Pins, Grid] | None = None
+        self.packing: str | None = None
+        """Of a NetCDF variable, the result of remote_netcdf.read_packing at the opening."""
 
     def __deepcopy__(self, memo: Any) -> Self:
         return self
@@ -117,7 +122,7 @@ class PinnedOpening:
         """A pickle of the variable may go to a process without this package."""
         return tuple, ()
 
-    def pin_source(self, source: Any, name: str, tiles: Grid, min_element_count: int) -> PinnedSource:
+    def pin_source(self, source: Any, name: str, tiles: Grid, limits: CellLimits) -> PinnedSource:
         """Only the first call uses the arguments after source."""
-        self._state = self._state or (Pins(name), choose_cells(tiles, min_element_count))
+        self._state = self._state or (Pins(name), choose_cells(tiles, limits))
         return PinnedSource(source, *self._state)

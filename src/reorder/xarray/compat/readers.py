@@ -35,7 +35,7 @@ from reorder.files.object_store.store_client import (
     translate_transient_errors,
 )
 from reorder.files.opened_arrays import get_opened_source
-from reorder.files.pinned_source import PinnedOpening, PinnedSource
+from reorder.files.pinned_source import CellLimits, PinnedOpening, PinnedSource
 from reorder.files.posix.fingerprints import FileFingerprint, make_change_error, take_fingerprint
 from reorder.files.reader_conversion import (
     FINGERPRINT_ATTRIBUTE,
@@ -45,6 +45,7 @@ from reorder.files.reader_conversion import (
     get_wrapper_chain,
     is_xarray_object,
 )
+from reorder.files.remote_netcdf import HttpFileInfo, PackingCheckedVariable, make_http_info, read_packing
 from reorder.files.remote_rasters import get_opener
 from reorder.files.zarr_metadata import get_chunk_grid
 from reorder.files.zarr_opening import is_readable_by_tasks
@@ -60,15 +61,18 @@ _INFO_ATTRIBUTE = "_reorder_object_info"
 """Of the file manager of a remote NetCDF file, and of its arrays, because a copy of the manager lacks it."""
 _BYTE_RANGE_URL_PATTERN = re.compile(r"(https?://[^#]*)#.*\bbytes\b.*")
 _OPENING_ATTRIBUTE = "_reorder_opening"
-"""Of the array of any backend, or of its file manager."""
+"""Of the array of any backend."""
 _FINGERPRINTED_ENGINES = ("cfgrib.", "rioxarray.")
 """All local inputs of their readers are known."""
-_MIN_CELL_ELEMENTS, _MIN_SERVER_CELL_ELEMENTS = 1 << 16, 1 << 12
-"""A pin takes 16 bytes per cell, but OPeNDAP sends a whole cell for each selected element."""
+_NETCDF_BACKENDS = ("H5NetCDFArrayWrapper", "NetCDF4ArrayWrapper")
+_CELL_LIMITS, _RASTER_CELL_LIMITS = CellLimits(1 << 12), CellLimits(1 << 16)
+_SERVER_CELL_LIMITS = CellLimits(1 << 8, 1 << 24)
+"""OPeNDAP sends a whole cell for each selected element. See journal/measurements/review-of-sources.md."""
 
 PRIVATE_ATTRIBUTES = [
     "xarray.backends:CachingFileManager._args",
     "xarray.backends:CachingFileManager._kwargs",
+    "xarray.backends:CachingFileManager._manager_id",
     "xarray.backends:CachingFileManager._mode",
     "xarray.backends:CachingFileManager._opener",
     "xarray.backends:NetCDF4DataStore._group",
@@ -81,6 +85,9 @@ PRIVATE_ATTRIBUTES = [
 ]
 
 _PICKLING_ERRORS = (TypeError, NotImplementedError, pickle.PicklingError)
+
+_netcdf4_attributes: dict[tuple[Any, ...], dict[str, Any]] = {}
+"""For the remote arrays of the netcdf4 engine, which have slots. The copies of an array have its key."""
 
 opened_variables: ContextVar[Mapping[Any, Any]] = ContextVar("reorder_opened_variables")
 """Those of the dataset that is being opened. Their encodings spare the client from opening the file."""
@@ -169,7 +176,7 @@ class FileObjectSource:
     reader: Any
     file_system: Any
     file_path: str
-    opened_info: ObjectInfo
+    opened_info: ObjectInfo | HttpFileInfo
     """If it has no version, reader is pinned."""
     is_reopened: bool = False
     """Whether reader caches parts of a file without a version, and must not combine them with newer ones."""
@@ -196,23 +203,25 @@ class FileObjectSource:
 
     def _get_current_reader(self) -> Any:
         """An equal ETag or time keeps the copy of reader. A mirror's other ETag costs only a new opening."""
-        validator = self._read_info().version
+        validator = make_object_info(self._read_fields()).version
         if not validator or vars(self).get("_validator") != validator:
             vars(self).update(_current_reader=copy.deepcopy(self.reader), _validator=validator)
         return vars(self)["_current_reader"]
 
-    def _read_info(self) -> ObjectInfo:
+    def _read_fields(self) -> Any:
         self.file_system.invalidate_cache(self.file_path)
         try:
             with translate_transient_errors(self.file_path):
-                return make_object_info(self.file_system.info(self.file_path))
+                return self.file_system.info(self.file_path)
         except FileNotFoundError:
             raise make_change_error(self.path, exists=False) from None
 
     def check_version(self) -> str:
         """Return the current ETag or time, which may differ from the opening's if that is no version."""
-        size, version = self._read_info()
-        if size != self.opened_info.size or self.opened_info.version not in ("", version):
+        size, version = make_object_info(fields := self._read_fields())
+        info = self.opened_info
+        is_rewritten = isinstance(info, HttpFileInfo) and info.is_rewritten(fields)
+        if size != info.size or info.version not in ("", version) or is_rewritten:
             raise make_change_error(self.path, exists=True)
         read_counter.has_unverified_read |= not self.opened_info.version
         return version
@@ -268,16 +277,32 @@ def record_identity(reader: Any) -> None:
                 vars(backend)[_IDENTITY_ATTRIBUTE] = identify_reader(backend)
     elif isinstance(backend, BackendArray):
         record_object_info(backend)
+        _record_packing(backend)
+
+
+def _record_packing(backend: Any) -> None:
+    opened = _find_file(backend)[1]
+    is_remote = "://" in opened if isinstance(opened, str) else hasattr(opened, "fs")
+    if not is_remote or type(backend).__name__ not in _NETCDF_BACKENDS:
+        return
+    if not ((info := get_object_info(backend)) and info.version):
+        opening = _get_pinned_opening(backend)
+        opening.packing = opening.packing or read_packing(backend.get_array())
+
+
+def _get_attributes(backend: Any) -> dict[str, Any]:
+    manager = _find_file(backend)[0]
+    if type(backend).__name__ != "NetCDF4ArrayWrapper" or not hasattr(manager, "_manager_id"):
+        return getattr(backend, "__dict__", {})
+    key = (manager._manager_id, backend.datastore._group, backend.variable_name)
+    return _netcdf4_attributes.setdefault(key, {})
 
 
 def _get_pinned_opening(backend: Any) -> PinnedOpening:
-    name, holder = _OPENING_ATTRIBUTE, backend
-    if not hasattr(backend, "__dict__"):  # The array of the netcdf4 engine has slots.
-        group = getattr(getattr(backend, "datastore", None), "_group", "")
-        name, holder = f"{name} {group}/{getattr(backend, 'variable_name', '')}", _find_file(backend)[0]
-    attributes = getattr(holder, "__dict__", {})
-    if not isinstance(opening := attributes.get(name), PinnedOpening):
-        opening = attributes[name] = PinnedOpening()
+    if not isinstance(
+        opening := (attributes := _get_attributes(backend)).get(_OPENING_ATTRIBUTE), PinnedOpening
+    ):
+        opening = attributes[_OPENING_ATTRIBUTE] = PinnedOpening()
     return opening
 
 
@@ -288,8 +313,12 @@ def pin_backend(backend: Any, source: Any, tiles: Grid | None = None) -> PinnedS
     name = f"{remove_credentials(str(path))} {getattr(backend, 'variable_name', '')}"
     if tiles is None or get_grid_shape(tiles) != tuple(backend.shape):
         tiles = make_single_tile(tuple(backend.shape))
-    element_count = _MIN_SERVER_CELL_ELEMENTS if is_xarray_object(backend) else _MIN_CELL_ELEMENTS
-    return _get_pinned_opening(backend).pin_source(source, name, tiles, element_count)
+    limits = _RASTER_CELL_LIMITS if type(backend).__module__.startswith("rioxarray.") else _CELL_LIMITS
+    if is_xarray_object(backend) and not hasattr(opened, "fs"):
+        limits = _SERVER_CELL_LIMITS
+    if packing := (opening := _get_pinned_opening(backend)).packing:
+        source = PackingCheckedVariable(source, name, packing)
+    return opening.pin_source(source, name, tiles, limits)
 
 
 def record_object_info(backend: Any) -> None:
@@ -301,11 +330,11 @@ def record_object_info(backend: Any) -> None:
             if _INFO_ATTRIBUTE not in vars(manager):
                 vars(manager)[_INFO_ATTRIBUTE] = None  # A failed request is not repeated for each variable.
                 vars(manager)[_INFO_ATTRIBUTE] = _read_object_info(opened, *location)
-            vars(backend).setdefault(_INFO_ATTRIBUTE, vars(manager)[_INFO_ATTRIBUTE])
+            _get_attributes(backend).setdefault(_INFO_ATTRIBUTE, vars(manager)[_INFO_ATTRIBUTE])
 
 
-def get_object_info(backend: Any) -> ObjectInfo | None:
-    return getattr(backend, _INFO_ATTRIBUTE, None)
+def get_object_info(backend: Any) -> ObjectInfo | HttpFileInfo | None:
+    return _get_attributes(backend).get(_INFO_ATTRIBUTE)
 
 
 def check_object_version(backend: Any) -> str | None:
@@ -333,14 +362,13 @@ def _locate_object(manager: Any, opened: Any) -> tuple[Any, str] | None:
     return (opened.fs, opened.path) if hasattr(opened, "fs") and hasattr(opened, "path") else None
 
 
-def _read_object_info(opened: Any, file_system: Any, path: str) -> ObjectInfo:
-    info = make_object_info(getattr(opened, "details", None) or {})
-    if not info.version:
+def _read_object_info(opened: Any, file_system: Any, path: str) -> ObjectInfo | HttpFileInfo:
+    fields = getattr(opened, "details", None) or {}
+    if not make_object_info(fields).version:
         file_system.invalidate_cache(path)
         with translate_transient_errors(path):
-            info = make_object_info(file_system.info(path))
-    # The mirrors behind one URL have their own ETags and times, and a generated response has new ones.
-    return info._replace(version="") if path.startswith(("http://", "https://")) else info
+            fields = file_system.info(path)
+    return make_http_info(fields) if path.startswith(("http://", "https://")) else make_object_info(fields)
 
 
 def _find_file(backend: Any) -> tuple[Any, Any]:
