@@ -10,4 +10,5 @@
 - **Cost:** None measured. The error is also the `__cause__` of the `KeyboardInterrupt`, and its fault is listed from then on.
 - **Simulator:** With the fix, 20 of about 27,000 seeds failed. The checker had accepted that `KeyboardInterrupt` as the report of the error,
   which is this bug, and so took the real report for a second one. It now requires the next operation to raise that same error, once.
+- **Audit:** Its checker had the same mistake, which one history of `fused_interrupts` exposed under load. It now requires the error too.
 - **Test:** `tests/integration/test_interrupted_rollback.py`, and simulator seeds 1851, 8286 and 18447.

@@ -17,6 +17,8 @@
 - **Failed attempt:** The first version sent no payloads. In 41 of 600 seeds of the new scenario `killed_executors`, the receiver had
   replaced its payloads since the dispatch, and returned the task until it had failed 12 times at home. A grant now carries them after the
   second crash; the first does not, because a function can capture hundreds of megabytes. 3,000 seeds then passed.
+- **Second failure:** In one later seed, two hosts killed executors one after the other, and the third attempt returned to the second of them.
+  An attempt now avoids the host of the previous one, and a task that has only been killed gets six attempts.
 - **Changed test:** `test_third_crash_is_a_fault` now answers the grant of the second attempt.
 - **Left:** The host keeps its shards, so each of its tasks costs one failed attempt.
 - **Tests:** `tests/faults/test_killed_executors.py`, and the simulator's scenario.

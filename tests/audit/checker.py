@@ -196,9 +196,10 @@ class Checker:
         if error.get("filename") == FILENAME:
             self.rollback_lineno = min(self.rollback_lineno, error["lineno"])
             if self.pending_failure and error["type"] != self.pending_failure.error["type"]:
-                self.pending_failure = (
-                    self.pending_failure if error["lineno"] > self.pending_failure.lineno else None
-                )
+                # An interrupt of the failure's own rollback does not report it: the next operation must.
+                is_interrupt = error["type"] == "KeyboardInterrupt"
+                if error["lineno"] + is_interrupt <= self.pending_failure.lineno:
+                    self.pending_failure = None
         statements = self.model.get_uncommitted_statements()
         if error["type"] == "KeyboardInterrupt" and self.interrupt_count:
             self.report.counts["interrupted_statements"] += 1

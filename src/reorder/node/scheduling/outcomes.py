@@ -10,6 +10,8 @@ from reorder.protocol.messages import FaultKind, Location, TaskFault
 from reorder.protocol.stealing import ExecutorCrash
 
 MAX_ATTEMPTS = 3
+MAX_KILLED_ATTEMPTS = 6
+"""For a task that has only received SIGKILL, which more often has an outside cause."""
 MAX_ATTEMPTS_ON_ONE_HOST = 12
 """For a task that the other hosts return without running it, as they do if its inputs do not fit there."""
 
@@ -37,7 +39,8 @@ def record_crash(task: Task, member: Member, crash: ExecutorCrash) -> TaskFault 
         return TaskFault(key, FaultKind.EXTERNAL_EFFECT, b"")
     members = task.crashed_members = (*task.crashed_members, member)
     lacks_second_host = _count_hosts(members) == 1 < _count_hosts(task.launch.context.view.members)
-    if len(members) < (MAX_ATTEMPTS_ON_ONE_HOST if lacks_second_host else MAX_ATTEMPTS):
+    max_attempts = MAX_KILLED_ATTEMPTS if exit_code == -signal.SIGKILL else MAX_ATTEMPTS
+    if len(members) < (MAX_ATTEMPTS_ON_ONE_HOST if lacks_second_host else max_attempts):
         return None
     cause = signal.strsignal(-exit_code) if exit_code < 0 else f"exit code {exit_code}"
     node_ids = ", ".join(dict.fromkeys(item.node_id for item in members))
@@ -46,7 +49,7 @@ def record_crash(task: Task, member: Member, crash: ExecutorCrash) -> TaskFault 
 
 
 def choose_retry_member(task: Task) -> Member:
-    """Return where a crashed task runs next: on the host, and then the node, where it has crashed least."""
+    """Return where a crashed task runs next: on another host, and where it has crashed least."""
     context, crashed_members = task.launch.context, task.crashed_members
     # The rotation spreads the tasks of one node over the others, and avoids a node that has returned task.
     members = context.view.members
@@ -54,7 +57,11 @@ def choose_retry_member(task: Task) -> Member:
     hosts = [member.host for member in crashed_members]
     return min(
         (*members[start:], *members[:start]),
-        key=lambda member: (hosts.count(member.host), crashed_members.count(member)),
+        key=lambda member: (
+            member.host == hosts[-1],
+            hosts.count(member.host),
+            crashed_members.count(member),
+        ),
     )
 
 
