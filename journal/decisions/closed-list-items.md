@@ -11,9 +11,10 @@ Every call gets the state after the last item, as with `list(items)`. `iterator_
 | --- | --- |
 | Compare the kernel's pickle before and after the iteration | Rejected unbuilt. A class travels whole, so `self.count += 1` in `__iter__` would raise. So would a generator that initializes a global before its first item. A `with` block around the `yield` would be missed |
 | Compare everything at each item | The old design: 16 MB take about 2 ms per item, hence its limits |
-| **Digest at the first item and after the last, only of attributes that reached code names. Check settings and rebinding at each item** | Chosen. Counters, logs, progress bars, `groupby` and captured generators pass |
+| Digest only at the first item and after the last | A generator that varies one parameter at a time, and restores it, silently gave the baseline for every item |
+| **Digest at the first 16 items and after the last, only of attributes that reached code names. Check settings and rebinding at each item** | Chosen. Counters, logs, progress bars, `groupby` and captured generators pass |
 
-Items are still pickled when they are yielded, so an iterator may reuse a buffer. A change in place that is undone before the end, or one of an attribute that
+Items are still pickled when they are yielded, so an iterator may reuse a buffer. A later change in place that is undone before the end, or one of an attribute that
 only a library reads, does not raise. The calls then have the documented value.
 
 ## Results and object arrays

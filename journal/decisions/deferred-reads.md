@@ -18,6 +18,8 @@ The listed modules use files through Python, so an executor sees their reads. A 
 
 `file_times.py`, the skew reports of the nodes and the delays of the driver are deleted. Two comparisons of a node's clock with a change time remain in
 `cached_files.py`: a file that changed just before a task replaces an executor that may have cached it, and prevents the reuse of that task.
+The signature of a file that Python opens is taken before the read, so a change during the task is found whatever the clocks. Skew still hides a second
+change within one tick of the file's timestamp, and a change during the task of a path that only compiled code uses.
 
 ## Changed tests
 

@@ -1,6 +1,5 @@
 """Functions that generated statements call, in tasks, in the driver and in the NumPy model."""
 
-import builtins
 import functools
 import importlib
 import mmap
@@ -15,6 +14,10 @@ import zarr
 
 NOISE_GRID = 4
 INVALID_VALUE = 0x5EED_0BAD_5EED
+ERROR_TYPES = {
+    item.__name__: item for item in (ValueError, ZeroDivisionError, KeyError, OSError, FloatingPointError)
+}
+"""With getattr(builtins, name), a launch of fail_tile would wait in deferred mode."""
 FILE_ROUTES = ("read", "size", "listing", "memory_map", "memoized")
 PACKAGE_DIRECTORY_NAME = "site-packages"
 PACKAGE_SOURCES = (
@@ -187,7 +190,7 @@ def set_executor_state(tile, lineno, failing_tile, block_id=None):
 
 
 def add_executor_state(tile):
-    return tile + getattr(sys, "audit_offset", 0)
+    return tile + (sys.audit_offset if hasattr(sys, "audit_offset") else 0)
 
 
 def check_tile(tile, label, delay, block_id=None):
@@ -223,7 +226,7 @@ def fail_tile(tile, lineno, error_type, tiles, delay, block_id=None):
         return tile - 1
     if block_id == (min(tiles) if tiles else (0, 0)):
         time.sleep(delay)
-    raise getattr(builtins, error_type)(f"line {lineno} tile {block_id}")
+    raise ERROR_TYPES[error_type](f"line {lineno} tile {block_id}")
 
 
 def crash_tile(tile, crashing_tile, block_id=None):

@@ -18,7 +18,9 @@ import xarray as xr
 
 import reorder as ro
 from reorder.executor.messages import TaskStatus
+from reorder.primitives.payload import pack_object
 from reorder.protocol.messages import TaskProperties
+from tests.audit import functions as audit_functions
 from tests.executor_support import ExecutorProcess
 from tests.integration.test_user_modules import write_module as write_module
 
@@ -91,6 +93,9 @@ READERS = {
     "alias": lambda path, get_status=os.stat: get_status(path).st_size,
     "numpy": lambda path: np.loadtxt(path),
     "pandas": lambda path: pd.read_csv(path, header=None).iloc[0, 0],
+    "compiled alias": lambda path, read_array=np.fromfile: read_array(path, sep=" ")[0],
+    "mode as a key": lambda path: int(next(open({"w": path}["w"]))),  # noqa: SIM115
+    "mode in another call": lambda path: int(next(open(path)).strip("x")),  # noqa: SIM115
     "computed name": lambda path: getattr(np, "".join(["lo", "adtxt"]))(path),
 }
 
@@ -141,6 +146,7 @@ def wait_for_release():
         lambda: scipy.signal.detrend(np.arange(4.0)),
         lambda: pd.Series([1.0], pd.date_range("2000", periods=1, tz="Europe/Paris")).rolling(1).mean(),
         lambda: xr.DataArray([1.0]).mean(),
+        lambda: xr.Dataset({"profile": 1.0}).profile,
         append_line,
         wait_for_release,
     ],
@@ -152,6 +158,14 @@ def test_a_deferred_function_that_reads_no_file_does_not_wait(client, function):
         Path("release").touch()
         with pytest.raises(ZeroDivisionError):
             result.item()
+
+
+@pytest.mark.parametrize(
+    "name", ["fail_tile", "check_tile", "step_tile", "append_line", "add_executor_state", "crash_tile"]
+)
+def test_a_function_of_the_audit_does_not_wait(name):
+    manifest = pack_object(getattr(audit_functions, name)).get_manifest()
+    assert not (manifest.can_read_files or manifest.has_untracked_file_access)
 
 
 def retarget_link():

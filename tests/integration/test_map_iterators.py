@@ -72,6 +72,27 @@ def test_a_variable_that_returns_to_its_first_value_raises(client, define_progra
         ro.map(module.function, (0 for module.SEASON in ("wet", "dry", "wet")))
 
 
+def test_a_parameter_that_is_varied_and_restored_raises(client):
+    def vary_parameters():
+        yield "baseline"
+        for name in parameters:
+            parameters[name] *= 2
+            yield name
+            parameters[name] /= 2
+
+    parameters = {"albedo": 0.3, "emissivity": 0.6}
+    with expect_refusal("parameters"):
+        ro.map(lambda _: sum(parameters.values()), vary_parameters())
+
+
+def test_an_attribute_that_is_assigned_late_and_restored_raises(client):
+    class Model:
+        scale = 0
+
+    with expect_refusal("scale"):
+        ro.map(lambda _: Model.scale, (0 for Model.scale in [0] * 100 + [1, 0]))
+
+
 def test_a_lambda_item_keeps_a_global_that_the_task_initialized(client, define_program):
     source = """
         SCALE, IS_LOADED = 1, False
@@ -151,11 +172,12 @@ OBJECT_READERS = {
 
 
 @pytest.mark.parametrize("name", LARGE_OBJECTS)
-def test_a_change_of_a_large_object_raises(client, name):
+@pytest.mark.parametrize("values", [(0, 0, 1), (0, 0, 0, 1, 0)], ids=["lasting", "undone"])
+def test_a_change_of_a_large_object_raises(client, name, values):
     create_object, assign_value = LARGE_OBJECTS[name]
     large_object, read_value = create_object(), OBJECT_READERS[name]
     with expect_refusal():
-        ro.map(lambda _: read_value(large_object), (assign_value(large_object, value) for value in (0, 0, 1)))
+        ro.map(lambda _: read_value(large_object), (assign_value(large_object, value) for value in values))
 
 
 def test_an_object_whose_pickle_counts_its_calls_is_constant(client):

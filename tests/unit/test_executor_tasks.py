@@ -2,6 +2,7 @@
 
 import ctypes
 import decimal
+import gc
 import os
 import random
 import signal
@@ -26,6 +27,7 @@ from reorder.protocol.dispatch_level import DispatchLevel, intersect_levels
 from reorder.protocol.messages import TaskProperties
 from reorder.user_code.cached_files import TIMESTAMP_TOLERANCE
 from reorder.user_code.classification import declare_irreproducible
+from reorder.user_code.file_reads import FileAccesses
 from tests.executor_support import ExecutorProcess, open_socket
 
 
@@ -147,6 +149,29 @@ def test_the_cache_of_an_installed_library_does_not_outlive_a_change(executor, t
         for _ in range(2):
             assert TaskProperties.READS_FILES in executor.run_task(add_table).summary.properties
             assert (executor.values == np.arange(4) + value).all()
+
+
+def test_a_change_during_a_task_is_found_although_the_clock_of_the_node_is_ahead(tmp_path):
+    path = tmp_path / "table.txt"
+
+    def add_table(tile):
+        import installed_cache
+
+        value = installed_cache.load_number(path)
+        if tile[0] == 0:
+            for accesses in (item for item in gc.get_objects() if type(item) is FileAccesses):
+                accesses.start_time += 600
+            with open(tmp_path / "link", "w") as file:  # The executor does not attribute this to path.
+                file.write("2")
+        return tile + value
+
+    path.write_text("1")
+    (tmp_path / "link").symlink_to(path)
+    with ExecutorProcess(tmp_path) as executor:
+        executor.run_task(add_table, side_effects=True)
+        assert (executor.values == np.arange(4) + 1).all()
+        executor.run_task(add_table, start=4, side_effects=True)
+        assert (executor.values == np.arange(4, 8) + 2).all()
 
 
 def test_a_tile_that_an_installed_library_retains_reaches_no_later_task(executor):

@@ -343,9 +343,9 @@ class UserTaskMonitor:
         if not (accesses.has_read or accesses.read_paths or self._cached_files.can_reach_cache(manifest)):
             return
         self.properties |= TaskProperties.READS_FILES
-        self._cached_files.add_paths(
-            accesses.library_paths - accesses.written_paths, manifest, accesses.start_time
-        )
+        for path in accesses.written_paths:
+            accesses.library_paths.pop(path, None)
+        self._cached_files.add_paths(accesses.library_paths, manifest, accesses.start_time)
         if has_returned and accesses.observed_path:
             raise SourceChangedError(
                 f"the function read {accesses.observed_path} after the launching line had returned, when the "

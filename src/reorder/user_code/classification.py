@@ -246,6 +246,9 @@ class Classifier:
                 self._names_file_operation |= is_file_operation(qualified_name.rpartition(".")[2])
             self._hasher.update(f"{module_name}:{qualified_name}".encode())
 
+    def record_builtin(self, name: str) -> None:
+        self._names_file_operation |= is_file_operation(name)
+
     def record_declarations(self, function: FunctionType) -> None:
         self._is_irreproducible |= getattr(function, _IRREPRODUCIBLE_ATTRIBUTE, False)
         self.internal_strings.update((function.__qualname__, function.__doc__ or ""))

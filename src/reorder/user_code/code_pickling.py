@@ -265,6 +265,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return value_type, (os.fspath(value),)
         if value_type is BuiltinFunctionType and isinstance(value.__self__, ModuleType):
             self._classifier.record_definition(value.__self__.__name__)
+            self._classifier.record_builtin(value.__name__)
         elif value_type in (CACHED_FUNCTION_TYPE, type(np.mean)):
             self._classifier.record_definition(value.__module__, value.__qualname__)
         elif issubclass(value_type, GENERATOR_TYPES) or value_type is np.random.SeedSequence:

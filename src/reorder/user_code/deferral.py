@@ -7,7 +7,6 @@ its launch has returned raises, so no value depends on this decision. See journa
 
 import dis
 import re
-from collections import Counter
 from collections.abc import Iterable
 from functools import lru_cache
 from types import CodeType
@@ -29,7 +28,7 @@ DEFERRED_PACKAGES = set(
 _READING_MODULES = ("pandas.io", "scipy.datasets", "scipy.io", "sklearn.datasets", "xarray.backends")
 _READING_BUILTINS = frozenset(["__import__", "eval", "exec", "getattr", "open", "vars"])
 _FILE_OPERATION = re.compile(
-    r"""open|load|File|file|^(im|mm)?read|^save|^dump|^fetch_|exists|glob$|dirs?$|^l?stat(vfs)?$|walk$
+    r"""open|load(?!ing)|File|(?<!pro)file|^(im|mm)?read|^save|^dump|^fetch_|exists|glob$|dirs?$|^l?stat(vfs)?$|walk$
     |^(access|attrgetter|chdir|DataSource|datasets|fromregex|genfromtxt|io|methodcaller|modules|system)$
     |^(is_?(link|mount|symlink)|get([acm]time|size|xattr)|realpath|resolve|copy_into|ctypes(lib)?)$
     |^(exec|fork|(posix_)?spawn)|memmap
@@ -39,6 +38,8 @@ _FILE_OPERATION = re.compile(
 """A writer of a library counts too, since it examines its directory."""
 _WRITE_MODE = re.compile("[awx][bt]?")
 _ATTRIBUTE_OPERATIONS = frozenset(["IMPORT_FROM", "LOAD_ATTR", "LOAD_METHOD"])
+_Span = tuple[tuple[int, int], tuple[int, int]]
+"""The line and the column of the start and of the end of an expression."""
 
 
 def is_file_operation(name: str) -> bool:
@@ -53,24 +54,44 @@ def are_modules_deferred(module_names: Iterable[str]) -> bool:
     )
 
 
+def _get_span(instruction: dis.Instruction) -> _Span:
+    lineno, end_lineno, column, end_column = (item or 0 for item in instruction.positions or (0, 0, 0, 0))
+    return (lineno, column), (end_lineno, end_column)
+
+
+def _find_parent_span(instruction: dis.Instruction, instructions: list[dis.Instruction]) -> _Span | None:
+    """Return the span of the expression that uses the value of instruction."""
+    start, end = span = _get_span(instruction)
+    spans = (_get_span(item) for item in instructions if item.offset > instruction.offset)
+    return next((item for item in spans if item != span and item[0] <= start and end <= item[1]), None)
+
+
+def _has_write_mode(opening: dis.Instruction, instructions: list[dis.Instruction]) -> bool:
+    """Return whether a constant such as "w" is an argument of the call whose function opening loads."""
+    call_span = _find_parent_span(opening, instructions)
+    return call_span is not None and any(
+        _WRITE_MODE.fullmatch(item.argval) and _find_parent_span(item, instructions) == call_span
+        for item in instructions
+        if item.opname == "LOAD_CONST" and type(item.argval) is str
+    )
+
+
 @lru_cache(maxsize=4096)
 def names_file_operation(code: CodeType) -> bool:
     """Opening a file only to write it does not count, nor does a loop that sleeps until a file exists."""
     for part in iterate_code(code):
-        reading_opens = Counter[int | None]()
-        for item in dis.get_instructions(part):
-            lineno = item.positions.lineno if item.positions else None
-            is_attribute = item.opname in _ATTRIBUTE_OPERATIONS
-            if item.opname == "LOAD_CONST":
-                reading_opens[lineno] -= type(item.argval) is str and bool(_WRITE_MODE.fullmatch(item.argval))
-            elif item.opcode not in dis.hasname:
+        instructions = list(dis.get_instructions(part))
+        for item in instructions:
+            if item.opcode not in dis.hasname:
                 continue
-            elif item.argval == "open":
-                reading_opens[lineno] += 1
-            elif is_attribute and item.argval in EXISTENCE_TESTS and lineno in find_polling_lines(part):
-                continue
-            elif is_file_operation(item.argval) if is_attribute else item.argval in _READING_BUILTINS:
+            if item.argval == "open":
+                is_read = not _has_write_mode(item, instructions)
+            elif item.opname not in _ATTRIBUTE_OPERATIONS:
+                is_read = item.argval in _READING_BUILTINS
+            elif item.argval in EXISTENCE_TESTS:
+                is_read = _get_span(item)[0][0] not in find_polling_lines(part)
+            else:
+                is_read = is_file_operation(item.argval)
+            if is_read:
                 return True
-        if +reading_opens:
-            return True
     return False

@@ -22,7 +22,7 @@ from traceback import walk_stack
 from types import FrameType
 from typing import Any, NamedTuple
 
-from reorder.user_code.cached_files import MAX_LISTED_FILES
+from reorder.user_code.cached_files import MAX_LISTED_FILES, Signature, read_signature
 from reorder.user_code.polling import is_polling_for_file
 from reorder.user_code.user_modules import (
     get_package_name,
@@ -98,7 +98,7 @@ class FileAccesses:
     """With those of named_paths that compiled code may have read."""
     observed_path: str | None = None
     """The first file that it has certainly read or listed, or that the user's own code has examined."""
-    library_paths: set[str] = field(default_factory=set)
+    library_paths: dict[str, Signature] = field(default_factory=dict)
     """Those of read_paths that were read through a library, which may have cached them."""
     written_paths: set[str] = field(default_factory=set)
     polled_paths: set[str | None] = field(default_factory=set)
@@ -159,7 +159,7 @@ class FileReadDetector:
             if is_candidate and path not in accesses.read_paths and not _is_system_path(path):
                 accesses.read_paths.add(path)
                 if has_read and not accesses.has_written:
-                    accesses.library_paths.add(path)
+                    accesses.library_paths.setdefault(path, read_signature(path))
         accesses.has_read |= has_read or bool(accesses.read_paths or accesses.polled_paths)
         return accesses
 
@@ -223,7 +223,7 @@ class FileReadDetector:
             self._record_data_file(path)
         else:
             accesses.read_paths.add(path)
-            accesses.library_paths.add(path)
+            accesses.library_paths.setdefault(path, read_signature(path))
 
     def _check_file_type(self, path: str) -> None:
         try:
@@ -270,7 +270,7 @@ def _record_read(accesses: FileAccesses, argument: object, is_status: bool) -> b
         if path.endswith(".py") and not libraries.isdisjoint(_SOURCE_READERS):
             return False
         if path not in accesses.read_paths:
-            accesses.library_paths.add(path)
+            accesses.library_paths.setdefault(path, read_signature(path))
     accesses.read_paths.add(path)
     if libraries.isdisjoint(_SOURCE_READERS) and not (is_status and libraries):
         accesses.observed_path = accesses.observed_path or path

@@ -41,6 +41,8 @@ from reorder.user_code.random_streams import GENERATOR_TYPES
 from reorder.user_code.reductions import reduce_standard_object
 from reorder.user_code.user_modules import find_imported_names, get_imported_module, is_user_code
 
+FULLY_CHECKED_ITEM_COUNT = 16
+"""After this many items, a change in place is found only if it lasts until the end."""
 _IDENTITY_TYPES: tuple[Any, ...] = (
     *(CACHED_FUNCTION_TYPE, Enum, np.ufunc, np.random.Generator, np.random.SeedSequence),
     *GENERATOR_TYPES,
@@ -139,8 +141,7 @@ class IteratorWatch:
     def __init__(self, function: object) -> None:
         self._settings = copy_nested(_read_settings())
         self._snapshots: dict[tuple[int, str], _Snapshot] = {}
-        self._function_variables: list[_Snapshot] = []
-        """The globals and cells. Each item checks whether one was rebound."""
+        self._item_count = 0
         self._visited: dict[int, Any] = {}
         self._attribute_owners: dict[int, tuple[Any, set[str]]] = {}
         """Each module, class and instance, with the names of its attributes that are watched."""
@@ -153,8 +154,13 @@ class IteratorWatch:
     def check_item(self, new_code: Iterable[Any]) -> None:
         """Call this for each item, with the code that no earlier item holds."""
         self._check_settings()
-        for snapshot in self._function_variables:
-            if snapshot.variable.read_value() is not snapshot.value:
+        self._item_count += 1
+        checks_contents = 1 < self._item_count <= FULLY_CHECKED_ITEM_COUNT
+        for snapshot in self._snapshots.values():
+            is_mutable = checks_contents and not (
+                type(snapshot.value) in SCALAR_TYPES or is_code(snapshot.value)
+            )
+            if is_mutable or snapshot.variable.read_value() is not snapshot.value:
                 self._check_variable(snapshot)
         self._pending += new_code
         while self._pending:
@@ -203,11 +209,10 @@ class IteratorWatch:
         if digest != snapshot.digest and digest == _DigestPickler(value, self._lazy_variables).digest:
             raise _make_error(f"the variable {snapshot.variable.name!r}")
 
-    def _watch_variable(self, variable: _Variable, is_of_function: bool = False) -> None:
+    def _watch_variable(self, variable: _Variable) -> None:
         if (key := (id(variable.holder), variable.name)) not in self._snapshots:
             pickler = _DigestPickler(value := variable.read_value(), self._lazy_variables)
             self._snapshots[key] = _Snapshot(variable, value, pickler.digest)
-            self._function_variables += [self._snapshots[key]] if is_of_function else []
             self._pending += pickler.references
 
     def _visit_owner(self, owner: Any) -> None:
@@ -238,7 +243,7 @@ class IteratorWatch:
                 _Variable(function, name) for name in _FUNCTION_ATTRIBUTES if getattr(function, name)
             ]
         for variable in variables:
-            self._watch_variable(variable, is_of_function=True)
+            self._watch_variable(variable)
 
     def _select_attributes(self, owner: Any) -> set[str]:
         namespace = vars(owner)

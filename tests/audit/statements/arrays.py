@@ -2,9 +2,8 @@
 
 import re
 
+from tests.audit.functions import ERROR_TYPES
 from tests.audit.statements.builder import StatementBuilder
-
-ERROR_TYPES = ("ValueError", "ZeroDivisionError", "KeyError", "OSError", "FloatingPointError")
 
 
 class ArrayStatements(StatementBuilder):
@@ -85,7 +84,7 @@ class ArrayStatements(StatementBuilder):
         grid_size = 100 if is_mass_failure else 4
         tiles = [divmod(index, 4) for index in self.random.sample(range(16), self.random.randint(1, 5))]
         tiles, least_tile = (None, (0, 0)) if is_mass_failure else (tiles, min(tiles))
-        error_type, x = self.random.choice(ERROR_TYPES), self.choose_variable()
+        error_type, x = self.random.choice(list(ERROR_TYPES)), self.choose_variable()
         source = (
             f"ro.map_blocks(fail_tile, {x}.rechunk({self.size // grid_size}), {self.lineno}, "
             f"{error_type!r}, {tiles}, {delay}, dtype='int64')"
