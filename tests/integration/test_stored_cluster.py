@@ -25,7 +25,7 @@ from tests.unit.test_coordinator_log import MemoryDisk
 GRID = np.arange(480.0).reshape(24, 20) * 2
 
 
-COMMITS = ["7cd7d75", "9fe0683", "b7238fd"]
+COMMITS = ["7cd7d75", "9fe0683", "b7238fd", "1f2455e6"]
 KILL_POINTS = [f"coordinator:_write_batch,_replace_log,_write_data:{count}" for count in range(1, 8)]
 KILL_POINTS += ["node:_write_content:1", "node:_write_content:2"]
 
