@@ -19,6 +19,7 @@ from click.testing import CliRunner
 
 import reorder as ro
 from reorder.cli import main
+from reorder.coordinator import shutdown
 from reorder.coordinator.admin import get_status, request_shutdown, wait_for_members
 from reorder.coordinator.config import ClusterSettings
 from reorder.transport.credentials import read_connection_file, write_connection_file
@@ -100,11 +101,41 @@ def test_down_fails_if_a_node_is_killed_before_its_confirmation(tmp_path, monkey
     assert (result.exit_code, "['node-0'] did not save" in result.output) == (1, True)
 
 
+@pytest.mark.parametrize(("absent_count", "expected_exit_code"), [(1, 0), (2, 1)])
+def test_down_fails_if_evicted_nodes_have_the_only_copies(tmp_path, absent_count, expected_exit_code):
+    with start_cluster(tmp_path, 3) as cluster:
+        publish_range(cluster, 0)
+        for index in range(absent_count):
+            cluster.pause_node(index)
+        wait_until(lambda: len(cluster.get_status().members) == 3 - absent_count)
+        connection_file = shutil.copy(cluster.address, tmp_path / "node-2")
+        result = CliRunner().invoke(main, ["down", "-c", connection_file, "--timeout", "6"])
+    assert result.exit_code == expected_exit_code
+    assert ("['node-0', 'node-1'] are absent" in result.output) == bool(expected_exit_code)
+
+
+def test_down_names_the_nodes_that_it_waits_for(tmp_path, monkeypatch):
+    def pause_node_and_request_shutdown(*arguments):
+        cluster.pause_node(1)
+        request_shutdown(*arguments)
+
+    def resume_node(message):
+        messages.append(message)
+        cluster.resume_node(1)
+
+    messages = []
+    monkeypatch.setattr(shutdown, "request_shutdown", pause_node_and_request_shutdown)
+    with start_cluster(tmp_path) as cluster:
+        publish_range(cluster, 0)
+        assert shutdown.shut_down_cluster(cluster.connection, 4, 60, resume_node) is None
+    assert [("'node-1'" in message, "Ctrl-C" in message) for message in messages] == [(True, True)]
+
+
 def test_down_without_a_leader_stops_the_nodes_and_fails(tmp_path):
     with start_cluster(tmp_path) as cluster:
         publish_range(cluster, 0)
         leader_index = cluster.get_leader_index()
-        for index in (leader_index, leader_index - 1):
+        for index in (leader_index - 1, leader_index):  # In the other order, the last two elect a leader.
             cluster.kill_coordinator(index)
         result = CliRunner().invoke(main, ["down", "-c", cluster.address, "--timeout", "4"])
         assert (result.exit_code, "none has confirmed" in result.output) == (1, True)

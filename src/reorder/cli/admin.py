@@ -3,6 +3,7 @@
 import shutil
 import signal
 import time
+from functools import partial
 from math import inf
 from pathlib import Path
 
@@ -86,7 +87,7 @@ def stop_cluster(connection_file: Path, timeout: float) -> None:
     connection = read_connection_file(connection_file)
     server_directories = find_running_servers(data_directory, connection.credentials)
     stop_timeout = timeout + 2 * STOP_GRACE_SECONDS
-    failure = shut_down_cluster(connection, timeout, stop_timeout)
+    failure = shut_down_cluster(connection, timeout, stop_timeout, partial(click.echo, err=True))
     # The locks only tell when the directories can be used again.
     if not _wait_for_locks(server_directories, stop_timeout):
         raise ClusterError(f"the cluster in {data_directory} accepted the request but is still running")

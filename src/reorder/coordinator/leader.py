@@ -168,6 +168,7 @@ class Leader:
             unreachable_nodes=self._membership.get_unreachable_ids(),
             drained_incarnations=record.drained_incarnations,
             has_data_directory=self._settings.has_data_directory,
+            absent_holder_ids=self._repair.find_absent_holders() if record.is_data_persistent else [],
         )
 
     def _propose(self, command: RecordCommand) -> None:

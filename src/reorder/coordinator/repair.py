@@ -62,6 +62,17 @@ class RepairTracker:
             if any(node_id in node_ids for node_id in shard.holders + shard.former_holders)
         )
 
+    def find_absent_holders(self) -> list[str]:
+        """Return the absent former holders of the shards that are not known to be complete on a member."""
+        record = self._record
+        node_ids = {
+            node_id
+            for number, shard in enumerate(record.shards)
+            if shard.former_holders and record.catalog.versions and not self.get_repaired_holders(number)
+            for node_id in shard.former_holders
+        }
+        return sorted(node_ids.difference(record.members))
+
     def count_repairing(self) -> int:
         return sum(
             len(shard.holders) < self._record.replica_count or not self.is_repaired(number)

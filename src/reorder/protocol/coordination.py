@@ -230,6 +230,8 @@ class ClusterStatus(ControlMessage):
     """By node id, for the last nodes that left after a complete handover."""
     has_data_directory: bool = False
     """The log of the leader outlasts a stop."""
+    absent_holder_ids: list[str] = field(default_factory=list)
+    """Evicted nodes that may have the only copies of committed blocks which must outlast a stop."""
 
 
 class StatusRequest(ControlMessage):
