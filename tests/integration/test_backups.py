@@ -1,13 +1,16 @@
 """`reorder restore`, and the refusal of directories that mix two histories of a cluster."""
 
+import errno
 import os
 import shutil
+from pathlib import Path
 
 import pytest
 from click.testing import CliRunner
 
 import reorder as ro
 from reorder.cli import main
+from reorder.deploy import directories
 from tests.integration.test_restarts import check_range, publish_range, start_cluster
 
 
@@ -129,3 +132,34 @@ def test_failed_copy_leaves_the_data_directory_empty(tmp_path, backup_directory)
     (backup_directory / "node-1").symlink_to(tmp_path / "missing")
     result = invoke_restore(backup_directory, tmp_path / "data")
     assert (result.exit_code, "node-1" in result.output, os.listdir(tmp_path / "data")) == (1, True, [])
+
+
+@pytest.mark.parametrize("renamed_count", [0, 1])
+def test_interrupted_restore_is_not_started(tmp_path, backup_directory, monkeypatch, renamed_count):
+    def rename_until_interrupt(path, target):
+        if len(os.listdir(target.parent)) > renamed_count:
+            raise KeyboardInterrupt
+        os.rename(path, target)
+
+    (backup_directory / "node-1/blocks").mkdir(parents=True)
+    monkeypatch.setattr(Path, "rename", rename_until_interrupt)
+    assert invoke_restore(backup_directory, tmp_path / "data").exit_code == 1
+    with pytest.raises(ro.ClusterError, match="incomplete `reorder restore`"):
+        start_cluster(tmp_path / "data").close()
+    result = invoke_restore(backup_directory, tmp_path / "data")
+    assert (result.exit_code, "incomplete `reorder restore`" in result.output) == (1, True)
+
+
+def test_restore_from_read_only_storage_gives_private_writable_files(tmp_path, backup_directory, monkeypatch):
+    def open_read_only(path, mode):
+        if "+" in mode:  # The permissions do not stop root.
+            raise OSError(errno.EROFS, os.strerror(errno.EROFS))
+        return open(path, mode)
+
+    for name in ("connection.json", "process.lock"):
+        (backup_directory / name).touch(0o444)
+    (backup_directory / "node-0").chmod(0o555)
+    monkeypatch.setattr(directories, "open", open_read_only, raising=False)
+    assert invoke_restore(backup_directory, tmp_path / "data").exit_code == 0
+    modes = [(tmp_path / "data" / name).stat().st_mode & 0o777 for name in ("connection.json", "node-0")]
+    assert modes == [0o600, 0o700]

@@ -10,13 +10,17 @@ import click
 
 from reorder.consensus.disk import LOG_FILE_NAME
 from reorder.coordinator.config import RESTORED_MARKER_NAME
-from reorder.deploy.directories import create_private_directory, is_directory_locked
+from reorder.deploy.directories import (
+    RESTORE_STAGING_NAME,
+    check_restore_complete,
+    create_private_directory,
+    is_directory_locked,
+)
 from reorder.durability import sync_ancestors, sync_path
 from reorder.errors import ClusterError
 from reorder.node.disk_identity import assign_history_id
 from reorder.protocol.coordination import ORIGINAL_HISTORY_ID
 
-_STAGING_NAME = "incomplete-restore"
 _HISTORY_ID_PATTERN = re.compile(r"[A-Za-z0-9_-]{1,64}")
 
 
@@ -61,26 +65,31 @@ def restore_backup(backup_directory: Path, data_directory: Path, history_id: str
         raise ValueError(f"data_directory={data_directory} must be outside backup={backup_directory}")
     if is_directory_locked(backup_directory):
         raise ClusterError(f"backup={backup_directory} is in use by a running cluster; stop it first")
+    check_restore_complete(data_directory)
     create_private_directory(data_directory)
     if names := sorted({path.name for path in data_directory.iterdir()} - {"lost+found"}):
         raise ClusterError(
             f"data_directory={data_directory} must be empty, but has {names[:5]}; move it away, or choose "
             "another one"
         )
-    # An interrupted copy must not look like a data directory.
-    (staging_directory := data_directory / _STAGING_NAME).mkdir(mode=0o700)
+    # No server starts in data_directory while this exists.
+    (staging_directory := data_directory / RESTORE_STAGING_NAME).mkdir(mode=0o700)
     try:
         # Unlike shutil.copytree, cp keeps hard links. A symbolic link would lead the servers into the backup.
         sources = [path for path in backup_directory.iterdir() if path.name != "lost+found"]
         if sources:
             _run_command("cp", "-RL", "--preserve=mode,timestamps,links", "--", *sources, staging_directory)
+        # The backup may be read-only, or on a file system without modes.
+        _run_command("chmod", "-R", "u+rwX,go=", "--", staging_directory)
         if not _assign_history_ids(staging_directory, history_id):
             raise ClusterError(f"backup={backup_directory} has no directory of a coordinator or a node")
         _run_command("sync", "--file-system", "--", staging_directory)
-        for path in list(staging_directory.iterdir()):
-            path.rename(data_directory / path.name)
-    finally:
+    except BaseException:
         shutil.rmtree(staging_directory, ignore_errors=True)
+        raise
+    for path in list(staging_directory.iterdir()):
+        path.rename(data_directory / path.name)
+    staging_directory.rmdir()
     sync_path(data_directory)
     sync_ancestors(data_directory)
 

@@ -19,6 +19,7 @@ from reorder.transport.credentials import Credentials
 CONNECTION_FILE_NAME = "connection.json"
 NODE_ID_FILE_NAME = "node-id"
 CLUSTER_ID_FILE_NAME = "cluster-id"
+RESTORE_STAGING_NAME = "incomplete-restore"
 
 
 def create_private_directory(directory: Path) -> None:
@@ -28,11 +29,20 @@ def create_private_directory(directory: Path) -> None:
     directory.mkdir(mode=0o700, exist_ok=True)
 
 
+def check_restore_complete(directory: Path) -> None:
+    if os.path.exists(directory / RESTORE_STAGING_NAME):
+        raise ClusterError(
+            f"data_directory={directory} has an incomplete `reorder restore`; unless that command still "
+            "runs, empty the directory and repeat it"
+        )
+
+
 def lock_directory(directory: Path, lease: DirectoryLease | None = None) -> int:
     """Lock directory until this process exits or closes the returned descriptor. Forks do not inherit it.
 
     If the file system has no locks, lease excludes other processes instead.
     """
+    check_restore_complete(directory)
     create_private_directory(directory)
     descriptor = os.open(directory / LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o600)
     record = f"process {os.getpid()} on {socket.gethostname()}\n"
@@ -56,7 +66,7 @@ def lock_directory(directory: Path, lease: DirectoryLease | None = None) -> int:
 def is_directory_locked(directory: Path) -> bool:
     """Return whether another process holds the lock."""
     try:
-        with open(directory / LOCK_FILE_NAME, "r+b") as file:
+        with open(directory / LOCK_FILE_NAME, "rb") as file:
             os.lockf(file.fileno(), os.F_TEST, 0)
     except (BlockingIOError, PermissionError):
         return True
