@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 import reorder as ro
+from tests.support import wait_until
 
 
 def upload_ones():
@@ -77,6 +78,35 @@ def test_durable_sum_outlasts_a_file_that_was_added_to_it(cluster, tmp_path, is_
         shutil.rmtree(tmp_path / "day")
         cluster.restart()
         assert np.all(np.asarray(total) == 2)
+
+
+@pytest.mark.long
+def test_durable_series_outlasts_a_file_that_was_appended_to_it(cluster, tmp_path):
+    with ro.connect(cluster.address) as client:
+        series = upload_ones()
+        client.sync(durable=True)
+        ro.to_zarr(series, tmp_path / "day")
+        series = np.concatenate([series, ro.from_zarr(tmp_path / "day")])
+        client.sync()
+        shutil.rmtree(tmp_path / "day")
+        cluster.restart()
+        assert np.all(np.asarray(series) == 1)
+
+
+@pytest.mark.long
+def test_stale_snapshot_does_not_keep_the_last_node_from_returning_its_arrays():
+    with ro.LocalCluster(2, "256MiB", executors_per_node=1, disk_limit="12MiB") as cluster:
+        with ro.connect(cluster) as client:
+            state = ro.asarray(np.ones(1 << 20), chunks=1 << 16)
+            client.sync(durable=True)
+            state += 1
+            with pytest.raises(ro.ClusterMemoryError):
+                client.sync()
+        cluster.kill_node(0)
+        wait_until(lambda: len(cluster.get_status().members) == 1)
+        with ro.connect(cluster, recovery_timeout=5) as client:
+            (state,) = client.recover_arrays().values()
+            assert np.all(np.asarray(state) == 2)
 
 
 @pytest.mark.long

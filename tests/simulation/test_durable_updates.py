@@ -462,6 +462,62 @@ def test_later_client_continues_the_snapshot_if_it_works_with_a_recovered_array(
     assert run.recover_values() == expected
 
 
+def test_later_client_continues_the_snapshot_if_it_reads_a_recovered_array():
+    run = DurableRun(0)
+    with run.connect() as session:
+        _array = run.save_array()
+        session.close()
+    with run.connect() as session:
+        (state,) = session.recover_arrays().values()
+        state = state.compute()
+        session.sync()
+        state = ro.asarray(state + 1)
+        session.close()
+    assert run.recover_values() == [(VALUES + 1).tolist()]
+
+
+@pytest.mark.parametrize("steps", ["publish other, unpublish", "unpublish, publish state", "unpublish"])
+def test_later_client_makes_its_arrays_durable_when_it_changes_a_durable_name(steps):
+    run = DurableRun(0)
+    with run.connect() as session:
+        publish_arrays(session, ro.asarray([1]))
+        session.sync(durable=True)
+        session.close()
+    with run.connect() as session:
+        array = ro.Array.from_register(publication.copy_values(session, "state")[0][0]) + 1
+        for step in steps.split(", "):
+            if step == "unpublish":
+                session.unpublish("state")
+            else:
+                session.publish(step.split()[1], [((array + 1).get_expression(), array.tiles)])
+        session.close(keep_arrays=True)
+    with run.connect() as session:
+        run.restart_nodes()
+        assert read_available_values(session.recover_arrays().values()) == [[2]]
+        names = session.get_published_names()
+        assert [read_published(session, name) for name in names] == ([] if steps == "unpublish" else [[[3]]])
+
+
+def test_snapshot_advances_after_the_drop_of_a_recovered_array_that_is_lost():
+    run = DurableRun(0)
+    with run.connect() as session:
+        state = run.save_array()
+        run.fill_disks()
+        _volatile = ro.asarray([7]).persist()
+        with pytest.raises(ro.ClusterMemoryError):
+            session.close()
+    with run.connect() as session:
+        run.restart_nodes()
+        state, lost = sorted(session.recover_arrays().values(), key=lambda array: -array.size)
+        state += 1
+        with pytest.raises(ro.DataLostError):
+            session.sync()
+        del lost
+        session.sync()
+        session.close()
+    assert run.recover_values() == [(VALUES + 1).tolist()]
+
+
 def test_durable_binding_without_data_is_ignored():
     catalog = Catalog(bindings={"array/1": Binding("job.py:1", b"", is_durable=True)})
     assert not Snapshot(catalog, {}).keys

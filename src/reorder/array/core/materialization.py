@@ -132,6 +132,12 @@ class MaterializationPolicy:
                 f"sources, above the limit of {MAX_LAUNCH_TERMS}; select with an array of indices, or call "
                 "persist() before selecting"
             )
+        if (
+            self._session.channel.snapshot.is_active
+            and get_versions(expression)
+            and self.can_keep(expression)
+        ):
+            return True  # After `series = concatenate([series, opened])`, it must not need the file.
         return self.is_oversized(expression)
 
     def should_store_selection(self, expression: Expression, base: Expression) -> bool:

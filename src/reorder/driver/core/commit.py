@@ -93,6 +93,7 @@ class Committer:
             dispatcher.cancel_replication()
         tables, snapshot = self._tables, self._tables.snapshot
         cut = tables.begin_cut()
+        snapshot.record_changes(cut.values)
         change = snapshot.plan_retention(tables.committed, cut.values)
         attempt = self._attempt = _Attempt(cut, change, self.backlog, urgency, now)
         attempt.durability_request, self.backlog = durability_request, Backlog(now)

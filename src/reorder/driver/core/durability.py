@@ -5,7 +5,7 @@ Binding.is_durable. When a cut cannot advance it, each value that the cut replac
 catalog under SNAPSHOT_PREFIX.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from reorder.driver.core.descriptions import PAYLOAD_KEY_PREFIX
@@ -46,9 +46,13 @@ class Snapshot:
         self.keys = {key for key in values if catalog.bindings[key].is_durable} - self.superseded.keys()
         """The committed arrays that have their value of the snapshot."""
         self.is_active = False
-        """The snapshot covers every array of this client. Otherwise it covers only inherited_names."""
+        """The snapshot covers every array of this client. Otherwise see _covers."""
         has_only_names = all(key.startswith(PUBLISHED_PREFIX) for key in self.keys) and not self.superseded
         self.inherited_names = frozenset(map(_get_name, self.keys if has_only_names else values))
+        self._foreign_keys = {key for key in values if _get_name(key) not in self.inherited_names}
+        """The arrays of earlier clients that were never to be durable, until this client writes them."""
+        self._has_changed_name = False
+        """This client has published or removed one of inherited_names. Any of its arrays may replace it."""
         self.is_behind = bool(self.superseded)
         self.is_pinned = PIN_KEY in catalog.bindings
         """A value that is not durable was lost, so superseded stays until the program has recovered it."""
@@ -74,7 +78,16 @@ class Snapshot:
         return {key: value for key, value in table.items() if key not in self.keys and self._covers(key)}
 
     def _covers(self, key: str) -> bool:
-        return self.is_active or _get_name(key) in self.inherited_names
+        is_replacement = self._has_changed_name and key not in self._foreign_keys
+        return self.is_active or is_replacement or _get_name(key) in self.inherited_names
+
+    def _is_inherited_name(self, key: str) -> bool:
+        return key.startswith(PUBLISHED_PREFIX) and _get_name(key) in self.inherited_names
+
+    def record_changes(self, changed_keys: Collection[str]) -> None:
+        """Call this before planning a cut."""
+        self._foreign_keys.difference_update(changed_keys)
+        self._has_changed_name |= any(map(self._is_inherited_name, changed_keys))
 
     def record_loss(self, committed: Mapping[str, Value]) -> None:
         """A committed block is missing. It may belong to an array that has replaced one of the snapshot."""
@@ -88,9 +101,6 @@ class Snapshot:
     def is_blocked(self, changed_keys: Iterable[str]) -> bool:
         """Return whether an advance would free values that is_pinned protects."""
         return self.is_pinned and (bool(self.superseded) or not self.keys.isdisjoint(changed_keys))
-
-    def should_advance(self, changed_keys: Iterable[str]) -> bool:
-        return self.is_active or self.is_behind or not self.keys.isdisjoint(changed_keys)
 
     def plan_advance(
         self, retired: Mapping[str, Value], changes: Mapping[str, Value | None], is_complete: bool
@@ -110,12 +120,11 @@ class Snapshot:
         )
         return SnapshotChange(False, list(versions), values, dict.fromkeys(self.superseded))
 
-    def plan_retention(self, committed: Mapping[str, Value], changed_keys: Iterable[str]) -> SnapshotChange:
+    def plan_retention(self, committed: Mapping[str, Value], changed_keys: Collection[str]) -> SnapshotChange:
         """Return the change of a cut that commits in memory only."""
         keys = [key for key in changed_keys if key in self.keys]
-        return SnapshotChange(
-            self.should_advance(keys), [], {}, {SNAPSHOT_PREFIX + key: committed[key] for key in keys}
-        )
+        is_behind = any((self.is_active, self.is_behind, keys, *map(self._is_inherited_name, changed_keys)))
+        return SnapshotChange(is_behind, [], {}, {SNAPSHOT_PREFIX + key: committed[key] for key in keys})
 
     def commit_change(self, change: SnapshotChange, changed_keys: Iterable[str]) -> None:
         self.keys.difference_update(changed_keys)

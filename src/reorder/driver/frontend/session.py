@@ -24,7 +24,7 @@ from reorder.driver.frontend.faults import ArrayFactory, Fault, FaultHistory, la
 from reorder.driver.frontend.front_end import FrontEnd
 from reorder.driver.frontend.registers import FORWARDED_PREFIX
 from reorder.driver.launch import PUBLISHED_PREFIX, Register, create_register
-from reorder.errors import SHUTDOWN_MESSAGE, ClusterError, LaunchCancelledError
+from reorder.errors import SHUTDOWN_MESSAGE, ClusterError, DataLostError, LaunchCancelledError
 from reorder.primitives.expressions import (
     Expression,
     Reader,
@@ -136,7 +136,10 @@ class Session(FrontEnd):
                 SyncLevel.SNAPSHOT, repeats_error or self.inspect_core(has_unreported_values)
             )
 
-    def _advance_snapshot(self, level: SyncLevel, raises: bool = True) -> None:
+    def _advance_snapshot(self, level: SyncLevel, raises: bool = True) -> bool:
+        """Return whether a lost array has prevented it."""
+        if not raises and not self.inspect_core(lambda core: core.window.dispatcher.can_replicate):
+            return False  # Too few nodes remain, and the program can still read its arrays.
         request = SyncRequest(level)
         try:
             self.waiter.wait_for_request(request)
@@ -146,6 +149,7 @@ class Session(FrontEnd):
             if raises:
                 self._reported_values = self.inspect_core(lambda core: dict(core.tables.committed))
                 raise
+        return isinstance(request.error, DataLostError)
 
     def _store_derived_arrays(self) -> None:
         """Evaluate the expressions over files, so that their arrays no longer depend on those files."""
@@ -250,6 +254,7 @@ class Session(FrontEnd):
         self.check_open()
         with self.lock:
             self.enter_sync_point("read")
+            apply_steps(self.queue.plan_snapshot_takeover())
             request = ReadRequest(reads)
             self.waiter.wait_for_request(request)
         return request.reader
@@ -311,10 +316,15 @@ class Session(FrontEnd):
             snapshot, orphans = self.channel.snapshot, self.registers.orphans
             # The caller may drop the result at once, so this precedes any drop.
             self.queue.recovered_keys |= orphans.keys() & snapshot.inherited_names
-            if snapshot.is_behind or snapshot.is_pinned:
+            is_lost = False
+            if (
+                snapshot.is_behind
+                or snapshot.is_pinned
+                or self.inspect_core(lambda core: snapshot.select_pending_values(core.tables.committed))
+            ):
                 self.enter_sync_point("recover_arrays")
-                self._advance_snapshot(SyncLevel.SNAPSHOT, raises=False)  # It finds lost blocks.
-            keys = self._restore_snapshot() if snapshot.is_pinned else set()
+                is_lost = self._advance_snapshot(SyncLevel.SNAPSHOT, raises=False)
+            keys = self._restore_snapshot() if is_lost or snapshot.is_pinned else set()
             arrays = label_registers([item for item in orphans.values() if item.key not in keys], self, {})
             restored = label_registers([item for item in orphans.values() if item.key in keys], self, {})
             orphans.clear()

@@ -144,10 +144,16 @@ class LaunchQueue:
                 record = make_write_record(register.key, value)
                 apply_steps([(self.batch.append, record), *self.registers.plan_write(register, value)])
 
+    def plan_snapshot_takeover(self) -> list[Step]:
+        """A client that launches or reads while it holds a recovered array continues its snapshot."""
+        if self.registers.get_undropped_keys().isdisjoint(self.recovered_keys):
+            return []
+        return [(setattr, self.channel.snapshot, "is_active", True), (self.recovered_keys.clear,)]
+
     def _plan_writes(self, origin: Origin, writes: Iterable[tuple[Register, Value]]) -> list[Step]:
         steps: list[Step] = [(setattr, self, "launch_count", origin.launch_index)]
-        if self.recovered_keys and not self.registers.get_undropped_keys().isdisjoint(self.recovered_keys):
-            steps += (setattr, self.channel.snapshot, "is_active", True), (self.recovered_keys.clear,)
+        if self.recovered_keys:
+            steps += self.plan_snapshot_takeover()
         for register, value in writes:
             steps += self.registers.plan_write(register, value)
             if not self.is_predicting:
