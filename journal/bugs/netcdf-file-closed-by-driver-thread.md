@@ -4,13 +4,19 @@
 - **Cause:** An unclosed `Dataset` is in a reference cycle. Automatic collections also run in the driver and transfer threads, which then call
   `nc_close` while the program is inside netCDF-C. That library releases the GIL and is not thread-safe.
 - **Fix:** `driver/netcdf_finalizers.py`. Before a collection in one of those threads, a function in `gc.callbacks` takes references to the
-  datasets and xarray's file managers in the collected generations. A pending call releases them in the main thread, and runs a full collection
-  there after 128 datasets. In the main thread the callback executes no bytecode, because CPython would discard a `KeyboardInterrupt` in it.
+  datasets and xarray's file managers in the collected generations. The next collection in a user's thread releases them, and after 128 open
+  datasets the next launch runs a full one. In the main thread the callback executes no bytecode, because CPython would discard a `KeyboardInterrupt` in it.
 - **Result:** A loop of 1,000 files with 400 compressed chunks each crashed in 2 of 2 runs before, and finished in 2 of 2 afterwards. Over
   1,500 small files, at most 159 descriptors were open, against 104 without the callback.
 - **Failed attempts:** Without the full collection, the survivors stayed in the oldest generation: 863 descriptors in that loop. Filtering
   `gc.get_objects()` in Python held all young objects across a thread switch, so the driver thread finalized the object that unlocks a launch.
   So did a filter with `itertools.tee`, whose buffer was among the young objects and formed a cycle.
+  The first release was a pending call in the main thread. It could run between the callback and the collection: with a switch interval of 10 µs,
+  the driver thread closed 690 of 11,493 files, and now none of 11,325. It never ran while the main thread was in `Thread.join`: a worker's
+  loop reached 13,080 descriptors, and now 155. Releasing in the waits for the driver thread failed too, because safe launches do not wait.
+- **Cost:** CPU time of a collection in a background thread once netCDF4 is imported, on a loaded machine: 0.12 to 0.18 ms instead of 0.07 ms for
+  the youngest generation, and 0.86 s instead of 0.47 s for all of 3 million objects. With one scan per type, that was 0.25 ms and 1.41 s.
 - **Remainder:** A file manager of an older generation whose last reference is in a young cycle is still finalized by the collecting thread, under
-  xarray's lock. A main thread that is blocked runs no pending call, so files that a worker thread leaves unclosed stay open longer.
+  xarray's lock. Another library's later callback permits a thread switch, in which a file could be opened and dropped. Threads of other libraries,
+  such as Zarr's event loop, collect as they do without `reorder`.
 - **Test:** `tests/known_issues/test_netcdf_finalizers.py`.

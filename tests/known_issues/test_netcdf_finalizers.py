@@ -8,6 +8,7 @@ import weakref
 
 import pytest
 
+import reorder as ro
 from reorder.driver.frontend.session import get_session
 from reorder.driver.netcdf_finalizers import MAX_PROMOTED_FILE_COUNT
 
@@ -34,19 +35,56 @@ def test_driver_thread_closes_no_netcdf_file(tmp_path):
 
 
 @pytest.mark.usefixtures("client")
-def test_files_that_the_driver_thread_skips_are_closed(tmp_path):
-    netcdf, backend = pytest.importorskip("netCDF4"), get_session().backend
-    with netcdf.Dataset(tmp_path / "a.nc", "w", format="NETCDF3_CLASSIC") as dataset:
-        dataset.createVariable("t", "f4")
-    initial_count = len(os.listdir("/proc/self/fd"))
+def test_files_stay_retained_while_the_main_thread_runs_before_the_collection(tmp_path):
+    netcdf, backend, thread_names = pytest.importorskip("netCDF4"), get_session().backend, []
+    is_started, is_resumed = threading.Event(), threading.Event()
+
+    def switch_to_main_thread(*_):
+        is_started.set()
+        is_resumed.wait()
+
     gc.disable()
+    gc.callbacks.append(switch_to_main_thread)
     try:
+        dataset = netcdf.Dataset(tmp_path / "a.nc", "w")
+        dataset.createVariable("t", "f4")
+        weakref.finalize(dataset, lambda: thread_names.append(threading.current_thread().name))
+        del dataset
+        backend.post_call(gc.collect, 0)
+        is_started.wait()
+        is_resumed.set()
+        backend.wait_until(lambda: True, 60)
+    finally:
+        gc.callbacks.remove(switch_to_main_thread)
+        gc.enable()
+    gc.collect()
+    assert thread_names == ["MainThread"]
+
+
+@pytest.mark.usefixtures("client")
+@pytest.mark.parametrize("is_main_thread", [True, False])
+def test_files_that_the_driver_thread_skips_are_closed(tmp_path, is_main_thread):
+    netcdf, backend = pytest.importorskip("netCDF4"), get_session().backend
+
+    def open_files():
         for _ in range(3 * MAX_PROMOTED_FILE_COUNT):
             netcdf.Dataset(tmp_path / "a.nc")
             backend.post_call(gc.collect, 0)
-            backend.post_call((is_collected := threading.Event()).set)
-            is_collected.wait()
-        assert len(os.listdir("/proc/self/fd")) - initial_count < 1.5 * MAX_PROMOTED_FILE_COUNT
+            backend.wait_until(lambda: True, 60)
+            ro.zeros(1)
+        descriptor_counts.append(len(os.listdir("/proc/self/fd")))
+
+    with netcdf.Dataset(tmp_path / "a.nc", "w", format="NETCDF3_CLASSIC") as dataset:
+        dataset.createVariable("t", "f4")
+    descriptor_counts = [len(os.listdir("/proc/self/fd"))]
+    gc.disable()
+    try:
+        if is_main_thread:
+            open_files()
+        else:
+            (thread := threading.Thread(target=open_files)).start()
+            thread.join()
+        assert descriptor_counts[1] - descriptor_counts[0] < 1.5 * MAX_PROMOTED_FILE_COUNT
     finally:
         gc.enable()
 

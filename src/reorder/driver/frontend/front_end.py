@@ -37,6 +37,7 @@ from reorder.driver.frontend.result_cache import ResultCache, copy_launch
 from reorder.driver.frontend.submission import LaunchQueue, Runahead
 from reorder.driver.frontend.waiting import Waiter
 from reorder.driver.launch import Launch, LaunchProperties, Origin, Register
+from reorder.driver.netcdf_finalizers import collect_promoted_files
 from reorder.driver.settings import Mode
 from reorder.errors import ClusterError
 from reorder.primitives.planning import ClusterShape
@@ -219,6 +220,7 @@ class FrontEnd:
             self.check_open()
         if self._launch_reference() is not None:
             raise RuntimeError(f"operation={operation!r} began inside another launch")
+        collect_promoted_files()
         self.queue.prepare_operation()
         self.raise_thread_error(includes_discarded=False)
         self.waiter.delivery.raise_suppressed_error()
