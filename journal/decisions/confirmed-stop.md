@@ -15,4 +15,5 @@ remount, counted as saved, so the exit status was 0 although the node had failed
 
 A node with a subscriber keeps its endpoint open during the save, and ignores all other messages. Members with a temporary directory
 promise nothing, so they are not asked. Without a leader the members are unknown, and the command stops the cluster and fails.
+An evicted node is no member, so the leader's status names those that held a shard which no member has reported complete, and the command fails.
 Locks are still awaited, but only so that the directories can be used again.

@@ -1,6 +1,7 @@
-"""Restores that once mixed two histories, or were refused without reason."""
+"""Restores that can mix two histories, or were once refused without reason."""
 
 import shutil
+from contextlib import suppress
 
 import pytest
 
@@ -8,7 +9,7 @@ import reorder as ro
 from reorder.coordinator.record import Record
 from reorder.node.disk_identity import DiskIdentity
 from reorder.protocol.cluster import HistoryPosition
-from tests.integration.test_backups import create_diverged_backups, invoke_restore
+from tests.integration.test_backups import copy_directory, create_diverged_backups, invoke_restore
 from tests.integration.test_restarts import check_range, start_cluster
 from tests.unit.storage_harness import StoreHarness
 from tests.unit.test_disk_identity import write_segments
@@ -32,6 +33,16 @@ def test_incomplete_backup_of_an_earlier_release_is_restored_over_another_histor
     shutil.copytree(tmp_path / "data/node-0", tmp_path / "restored/node-0")
     with pytest.raises(ro.ClusterError, match="history_id=original"):
         start_cluster(tmp_path / "restored").close()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a segment does not name its history")
+def test_manual_copy_of_an_incomplete_backup_over_release_0_3_is_refused(tmp_path):
+    create_diverged_backups(tmp_path, has_token_files=False)
+    for path in list(tmp_path.glob("backup-10/*/blocks/*.segment")):
+        path.unlink()
+    copy_directory(tmp_path / "backup-10", tmp_path / "data")
+    with suppress(ro.ClusterError), start_cluster(tmp_path / "data") as cluster:
+        check_range(cluster, 10)
 
 
 @pytest.mark.parametrize("election_count", [64, 65])
