@@ -19,6 +19,9 @@
   second crash; the first does not, because a function can capture hundreds of megabytes. 3,000 seeds then passed.
 - **Second failure:** In one later seed, two hosts killed executors one after the other, and the third attempt returned to the second of them.
   An attempt now avoids the host of the previous one, and a task that has only been killed gets six attempts.
+- **Side effects:** Such a call is never preempted, so a moved task waited for a later item on each host: beside items of 12 s, a crash of item 0
+  was raised after 25 s instead of 1.8 s. It now moves only after a SIGKILL. A receiver that returns the task when it is busy was not built,
+  because a busy cluster would then blame a correct task again.
 - **Changed test:** `test_third_crash_is_a_fault` now answers the grant of the second attempt.
 - **Left:** The host keeps its shards, so each of its tasks costs one failed attempt.
 - **Tests:** `tests/faults/test_killed_executors.py`, and the simulator's scenario.

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 from pathlib import Path
 
 import numpy as np
@@ -9,6 +10,7 @@ import psutil
 import pytest
 
 import reorder as ro
+from tests.support import wait_until
 
 VALUES = np.arange(12 * 4096.0).reshape(12, 4096)
 
@@ -80,6 +82,51 @@ def test_error_names_the_crash_and_not_a_kill(cluster, client):
         ro.map_blocks(crash_executor, ro.asarray(VALUES, chunks=(1, -1)), dtype=float)
     assert ro.get_fault(caught.value).tile_index == (6, 0)
     assert all(f"node-{index}" in str(caught.value) for index in range(3))
+
+
+def test_crash_with_side_effects_does_not_wait_for_later_items(client, tmp_path):
+    def crash_or_sleep(index):
+        (tmp_path / f"started-{index}").touch()
+        if index:
+            time.sleep(20)
+            (tmp_path / f"finished-{index}").touch()
+        else:
+            wait_until(lambda: len(list(tmp_path.iterdir())) >= 3)
+            os._exit(7)
+
+    with pytest.raises(ro.ExecutorCrashError, match="exit code 7, 3 attempts"):
+        ro.map(crash_or_sleep, range(3), side_effects=True)
+    assert list(tmp_path.glob("finished-*")) == []
+
+
+def test_killed_task_with_side_effects_runs_on_another_host(cluster, client, tmp_path):
+    node_pids = cluster.node_pids[:2]
+
+    def append_text(index):
+        kill_executor_on(node_pids)
+        with (tmp_path / str(index)).open("a") as file:
+            file.write("text")
+
+    ro.map(append_text, range(6), side_effects=True)
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["text"] * 6
+
+
+@pytest.mark.long
+def test_third_attempt_leaves_the_host_of_the_second(tmp_path):
+    def run_item(_):
+        host = hosts[os.getppid()]
+        if not (path := tmp_path / "first_host").exists():
+            path.write_text(host)
+        elif path.read_text() == host:
+            return True
+        os.kill(os.getpid(), signal.SIGKILL)
+
+    with ro.LocalCluster(nodes=6, hosts=2, executors_per_node=1, memory_limit="128MiB") as cluster:
+        hosts = dict(zip(cluster.node_pids, cluster.node_hosts, strict=True))
+        with ro.connect(cluster.address):
+            for index in range(6):
+                (tmp_path / "first_host").unlink(missing_ok=True)
+                assert ro.map(lambda item, index=index: item == index and run_item(item), range(6))[index]
 
 
 def test_kernel_prefers_to_kill_an_executor(cluster, client):

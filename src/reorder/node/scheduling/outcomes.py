@@ -40,7 +40,7 @@ def record_crash(task: Task, member: Member, crash: ExecutorCrash) -> TaskFault 
     members = task.crashed_members = (*task.crashed_members, member)
     lacks_second_host = _count_hosts(members) == 1 < _count_hosts(task.launch.context.view.members)
     max_attempts = MAX_KILLED_ATTEMPTS if exit_code == -signal.SIGKILL else MAX_ATTEMPTS
-    if len(members) < (MAX_ATTEMPTS_ON_ONE_HOST if lacks_second_host else max_attempts):
+    if len(members) < (MAX_ATTEMPTS_ON_ONE_HOST if lacks_second_host and _can_move(task) else max_attempts):
         return None
     cause = signal.strsignal(-exit_code) if exit_code < 0 else f"exit code {exit_code}"
     node_ids = ", ".join(dict.fromkeys(item.node_id for item in members))
@@ -51,6 +51,8 @@ def record_crash(task: Task, member: Member, crash: ExecutorCrash) -> TaskFault 
 def choose_retry_member(task: Task) -> Member:
     """Return where a crashed task runs next: on another host, and where it has crashed least."""
     context, crashed_members = task.launch.context, task.crashed_members
+    if not _can_move(task):
+        return context.member
     # The rotation spreads the tasks of one node over the others, and avoids a node that has returned task.
     members = context.view.members
     start = (context.index + task.key[2] + len(crashed_members)) % len(members)
@@ -63,6 +65,15 @@ def choose_retry_member(task: Task) -> Member:
             crashed_members.count(member),
         ),
     )
+
+
+def _can_move(task: Task) -> bool:
+    """Calls with side effects are never preempted, so on another node task would wait for a later call.
+
+    Only a SIGKILL, which is how a host ends an executor, justifies that wait.
+    """
+    is_killed = task.crash is not None and task.crash.exit_code == -signal.SIGKILL
+    return is_killed or not (task.launch.command.side_effects and task.stage.per_tile)
 
 
 def _count_hosts(members: Iterable[Member]) -> int:
