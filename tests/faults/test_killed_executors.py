@@ -119,7 +119,7 @@ def test_third_attempt_leaves_the_host_of_the_second(tmp_path):
             path.write_text(host)
         elif path.read_text() == host:
             return True
-        os.kill(os.getpid(), signal.SIGKILL)
+        return os.kill(os.getpid(), signal.SIGKILL)
 
     with ro.LocalCluster(nodes=6, hosts=2, executors_per_node=1, memory_limit="128MiB") as cluster:
         hosts = dict(zip(cluster.node_pids, cluster.node_hosts, strict=True))

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 import reorder as ro
 from reorder.dashboard import history, summary, variables
+from reorder.notebook.progress_counts import measure_progress
 from tests.dashboard_support import (
     HOSTILE_TEXT,
     build_large_summary,
@@ -30,6 +31,13 @@ from tests.dashboard_support import (
 from tests.support import connect_to_empty_cluster, get_next_lineno
 
 READING, IMPORTING, COMPUTING, TRANSFER = range(4)
+LIBRARY_SOURCE = """
+def double(x):
+    return 2 * x
+
+def apply(map_blocks, *arguments):
+    return map_blocks(*arguments, dtype=float)
+"""
 
 
 def sleep_tile(tile, seconds):
@@ -52,6 +60,15 @@ def read_report(client, tmp_path):
 def find_line(document, lineno):
     (row,) = [row for row in document["lines"]["rows"] if row["path"] == f"{__file__}:{lineno}"]
     return row
+
+
+@pytest.fixture
+def library(tmp_path, monkeypatch):
+    module = type(sys)("installed_library")
+    module.__file__ = str(tmp_path / "site-packages" / "installed_library.py")
+    exec(compile(LIBRARY_SOURCE, module.__file__, "exec"), vars(module))
+    monkeypatch.setitem(sys.modules, module.__name__, module)
+    return module
 
 
 @pytest.fixture
@@ -143,11 +160,41 @@ def test_progress_counts_items_while_the_program_waits(client):
     assert 0 < row["remaining_seconds"] <= row["seconds"] / 4
 
 
-def test_launch_of_a_library_has_the_line_of_the_program(client, tmp_path, monkeypatch):
-    library = type(sys)("installed_library")
-    library.__file__ = str(tmp_path / "site-packages" / "installed_library.py")
-    exec(compile("def double(x):\n    return 2 * x", library.__file__, "exec"), vars(library))
-    monkeypatch.setitem(sys.modules, library.__name__, library)
+def test_progress_of_fused_arithmetic_counts_the_tasks_that_run(client):
+    values, entries = ro.asarray(np.arange(8.0), chunks=2), []
+    client.sync()
+    client.session.inspect_core(lambda core: setattr(core, "on_event", entries.append))
+    values = (values * 2 + 1) * 3
+    client.sync()
+    counts = [(measure_progress(entry).total, entry.summary.tile_count) for entry in entries]
+    assert sum(total for total, _ in counts) == sum(count for _, count in counts) > 0
+
+
+def test_each_fault_has_its_own_line_and_time(client, tmp_path):
+    with pytest.raises(ValueError):
+        first_lineno = get_next_lineno()
+        ro.map(int, ["first"])
+    with pytest.raises(ValueError):
+        second_lineno = get_next_lineno()
+        ro.map(int, ["second"])
+    assert len({fault.launch_index for fault in client.get_faults()}) == 1
+    second, first = read_report(client, tmp_path)["faults"]["rows"]
+    assert (first["path"], second["path"]) == (f"{__file__}:{first_lineno}", f"{__file__}:{second_lineno}")
+    assert first["time"] < second["time"]
+
+
+def test_error_in_a_launch_of_a_library_names_the_line_of_the_program(any_mode_client, library, tmp_path):
+    for _ in range(2):
+        with pytest.raises(ValueError, match="bad tile") as caught:
+            lineno = get_next_lineno()
+            values = library.apply(ro.map_blocks, reject_tile, ro.arange(40.0, chunks=10), "bad tile")
+            values.compute()
+        assert f"Called from {__file__}:{lineno}: values = library.apply(" in caught.value.__notes__[-1]
+    rows = read_report(any_mode_client, tmp_path)["faults"]["rows"]
+    assert [row["path"] for row in rows] == [f"{__file__}:{lineno}"] * 2
+
+
+def test_launch_of_a_library_has_the_line_of_the_program(client, library, tmp_path):
     values = ro.ones(8)
     client.sync()
     wrapper = eval("lambda x: double(x)", {"double": library.double})  # As a decorator generates it.

@@ -8,6 +8,7 @@ import pytest
 
 import reorder as ro
 from reorder.driver.settings import Settings
+from reorder.notebook.progress_counts import measure_progress
 from reorder.protocol.tree import RetireTree
 from tests.simulation import driver_adapter, files_adapter, front_end_adapter, kernels
 from tests.simulation.cluster import SimulatedCluster
@@ -65,6 +66,16 @@ def run(request):
 def test_fault_repeats_the_reads_of_the_last_passes_only(run, inject_fault):
     run.check_result(run.map_columns({SIZE * 5 // 8 + 1: inject_fault}))
     assert max(run.column_reads[column] for column in range(3 * SIZE // PASS_COUNT)) == 1
+
+
+def test_progress_counts_the_finished_passes_of_an_earlier_epoch(run):
+    def record_progress(cluster):
+        samples.extend(map(measure_progress, run.backend.core.window.get_entries()))
+
+    samples = []
+    run.check_result(run.map_columns({SIZE * 5 // 8 + 1: start_epoch, SIZE - 1: record_progress}))
+    (progress,) = [item for item in samples if item.total == SIZE]
+    assert SIZE // 2 <= progress.reused <= progress.finished < SIZE
 
 
 def test_pass_with_a_result_in_transit_runs_again(run, monkeypatch):

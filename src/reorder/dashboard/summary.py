@@ -126,7 +126,7 @@ def _estimate_remaining_seconds(
     entry: Entry, seconds: float, finished_count: int, total: int
 ) -> float | None:
     """Extrapolate the rate so far, without reused tasks and without imports, which occur once."""
-    if (computed_count := finished_count - entry.summary.reused_tile_count) <= 0:
+    if (computed_count := finished_count - measure_progress(entry).reused) <= 0:
         return None
     times = sum((entry.summary.stage_times or {}).values(), PhaseTimes())
     recurring_fraction = 1 - times.importing / times.total if times.total else 1.0
@@ -227,10 +227,14 @@ def _summarize_nodes(members: Sequence[Member], status: ClusterStatus | None) ->
 
 def _summarize_faults(snapshot: Snapshot, faults: Sequence[Fault]) -> Row:
     """Return the latest faults first."""
-    failures = {origin.launch_index: (origin, end_time) for origin, end_time in snapshot.failures}
+    # The launch after a rollback has the index of the one that failed.
+    failures: defaultdict[tuple[int, SourceLine], list[tuple[Origin, float]]] = defaultdict(list)
+    for failure in snapshot.failures:
+        failures[failure[0].launch_index, failure[0].line].append(failure)
     rows = []
     for fault in faults[: -MAX_FAULT_ROWS - 1 : -1]:
-        origin, end_time = failures.get(fault.launch_index, (None, None))
+        matches = failures[fault.launch_index, (fault.filename, fault.lineno)]
+        origin, end_time = matches.pop() if matches else (None, None)
         rows.append(
             _describe_line(get_program_line(origin) if origin else (fault.filename, fault.lineno))
             | {

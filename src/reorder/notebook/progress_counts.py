@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from reorder.driver.call_site import get_source_name
-from reorder.driver.entry import Entry, EntryState
+from reorder.driver.entry import Entry, EntryState, StageRecord
 from reorder.driver.frontend.faults import MAP_OPERATION
 from reorder.driver.launch import Origin
 
@@ -15,16 +15,27 @@ class Progress(NamedTuple):
     finished: int
     total: int
     unit: str
+    reused: int
+    """The part of finished that has not run since the last dispatch."""
+
+
+def _count_tiles(records: list[StageRecord], only_calls: bool) -> int:
+    return sum(record.stage.loop.tile_count for record in records if record.stage.per_tile or not only_calls)
 
 
 def measure_progress(entry: Entry) -> Progress:
     """Count the calls of a per-tile function, without the tasks that upload or buffer its inputs."""
-    call_count = sum(record.stage.loop.tile_count for record in entry.records if record.stage.per_tile)
-    finished, total = (
-        (entry.summary.call_count, call_count) if call_count else (entry.summary.tile_count, entry.load.tasks)
-    )
+    summary, has_calls = entry.summary, any(record.stage.per_tile for record in entry.records)
+    total = _count_tiles(entry.records, has_calls)  # entry.load also counts the stages that were fused.
+    finished, reused = summary.tile_count, summary.reused_tile_count
+    if has_calls:
+        finished = summary.call_count
+        passes = [item for item in entry.records[: entry.finished_stage_count] if not item.stage.is_upload]
+        reused -= _count_tiles(passes, False) - _count_tiles(passes, True)
     unit = "items" if entry.origin and entry.origin.operation == MAP_OPERATION else "tasks"
-    return Progress(total if entry.state >= EntryState.COMPLETE else min(finished, total), total, unit)
+    return Progress(
+        total if entry.state >= EntryState.COMPLETE else min(finished, total), total, unit, reused
+    )
 
 
 def get_program_line(origin: Origin) -> SourceLine:

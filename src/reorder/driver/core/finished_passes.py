@@ -55,6 +55,7 @@ class FinishedPasses:
         digests = np.frombuffer(bytes(entry.task_digests), TASK_DIGEST_DTYPE)
         digests = digests[digests["stage"] < stage_count]
         tile_count = sum(record.stage.loop.tile_count for record in records if not record.stage.is_upload)
+        call_count = sum(record.stage.loop.tile_count for record in records if record.stage.per_tile)
         digest = sum(map(weight_digest, digests["digest"].tolist(), digests["stage"].tolist()))
         self.log_entry = replace(
             entry,
@@ -62,7 +63,11 @@ class FinishedPasses:
             load=Load(1, tile_count, entry.load.nbytes),
             properties=entry.properties | entry.summary.properties,
             summary=LaunchSummary(
-                digest % DIGEST_MODULUS, entry.summary.properties, tile_count, reused_tile_count=tile_count
+                digest % DIGEST_MODULUS,
+                entry.summary.properties,
+                tile_count,
+                reused_tile_count=tile_count,
+                call_count=call_count,
             ),
             task_digests=bytearray(digests.tobytes()),
             outputs=[output for output in entry.outputs if output.key[1] < stage_count],

@@ -4,7 +4,7 @@ import copy
 
 from reorder.driver.entry import UNKNOWN_DIGEST, Entry, Failure
 from reorder.driver.frontend.failed_launch import FailedLaunch, is_same_stage
-from reorder.driver.frontend.faults import Fault, describe_fault, locate_tile, make_fault
+from reorder.driver.frontend.faults import Fault, describe_fault, describe_line, locate_tile, make_fault
 from reorder.driver.launch import Origin
 from reorder.errors import (
     ClusterError,
@@ -38,6 +38,8 @@ def build_error(failure: Failure, next_origin: Origin) -> tuple[BaseException, F
         error = copy.copy(cause) if isinstance(cause, Exception) else ClusterError()
         fault = make_fault(error, first_origin)
     lines = [describe_fault(fault), f"Arrays are as they were before launch {first_origin.launch_index}."]
+    if line := first_origin.program_line:
+        lines.insert(1, f"Called from {describe_line(*line)}")
     if failure.has_printed:
         lines.append("Text that tasks have printed since that launch describes discarded work.")
     if fault.tile_index is not None and not isinstance(error, ClusterError):

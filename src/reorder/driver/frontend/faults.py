@@ -14,6 +14,7 @@ from weakref import ref
 
 from numpy.typing import NDArray
 
+from reorder.driver.call_site import get_source_name
 from reorder.driver.frontend.atomic import Step, apply_steps
 from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.registers import PUBLISHED_PREFIX, Retention
@@ -329,11 +330,13 @@ def locate_tile(fault: Fault, launch: FailedLaunch, tile: int) -> None:
             fault.indexers = dict(zip(argument.dimensions, fault.tile_slices, strict=True))
 
 
+def describe_line(filename: str, lineno: int) -> str:
+    source = linecache.getline(filename, lineno).strip()
+    return f"{get_source_name(filename)}:{lineno}" + (f": {source}" if source else "")
+
+
 def describe_launch(origin: Origin) -> str:
-    source = linecache.getline(origin.filename, origin.lineno).strip()
-    return f"launch {origin.launch_index} ({origin.operation}) at {origin.label}" + (
-        f": {source}" if source else ""
-    )
+    return f"launch {origin.launch_index} ({origin.operation}) at {describe_line(*origin.line)}"
 
 
 def describe_fault(fault: Fault) -> str:
