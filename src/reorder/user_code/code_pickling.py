@@ -46,6 +46,7 @@ from reorder.user_code.computed_names import (
     IMPORTING_NAMES,
     can_list_globals,
     list_class_names,
+    list_computed_imports,
     list_imported_user_modules,
     list_prefixed_user_modules,
     looks_up_globals,
@@ -543,14 +544,17 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         while self._seed_sequences and "spawn" in classifier.names:
             classifier.record_generator(sequence := self._seed_sequences.pop())
             values[id(sequence)] = PickledCall(set_sequence_seed, sequence, draw_sequence_seed(sequence))
-        module_names = []
-        if not classifier.names.isdisjoint(IMPORTING_NAMES):
-            module_names = list(filter(is_user_module, classifier.list_strings()))
+        sources = {} if self._captures_modules or self._is_nested else collect_sources(self.user_module_names)
+        module_names = list_computed_imports(sources)
+        if is_importing := bool(module_names) or not classifier.names.isdisjoint(IMPORTING_NAMES):
+            module_names += list(filter(is_user_module, classifier.list_strings()))
             for facts in self._copied_functions.values():
                 module_names += list_prefixed_user_modules(facts)
             self._exposed_modules.update({sys.modules[name]: None for name in module_names})
-        if not classifier.names.isdisjoint([*IMPORTING_NAMES, "resolve_name"]) or any(
-            map(classifier.can_unpickle, self._copied_functions.values())
+        if (
+            is_importing
+            or "resolve_name" in classifier.names
+            or any(map(classifier.can_unpickle, self._copied_functions.values()))
         ):
             # As bytes, the names do not count as strings of the function.
             imported_names = " ".join(sorted(filter(is_user_module, list(sys.modules)))).encode()

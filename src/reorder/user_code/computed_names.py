@@ -6,8 +6,8 @@ from collections.abc import Iterable
 from types import ModuleType, NoneType
 from typing import Any, NoReturn
 
-from reorder.user_code.code_facts import CodeFacts
-from reorder.user_code.user_modules import is_user_module
+from reorder.user_code.code_facts import CodeFacts, analyze_code
+from reorder.user_code.user_modules import ModuleSource, compile_source, is_user_module
 
 IMPORTING_NAMES = frozenset(["modules", "import_module", "__import__"])
 _GLOBAL_REFLECTION_NAMES = IMPORTING_NAMES | {"globals", "eval", "exec", "__subclasses__"}
@@ -77,6 +77,18 @@ def list_prefixed_user_modules(facts: CodeFacts) -> list[str]:
     if facts.names.isdisjoint(IMPORTING_NAMES):
         return []
     return [name for name in list(sys.modules) if name.startswith(prefixes) and is_user_module(name)]
+
+
+def list_computed_imports(sources: dict[str, ModuleSource]) -> list[str]:
+    """Return the sources that can import by a computed name, and the user's modules that they may find."""
+    names = []
+    for name, source in sources.items():
+        facts = analyze_code(compile_source(source), source.filename)
+        if not facts.names.isdisjoint(["import_module", "__import__"]):
+            namespace, prefix = vars(sys.modules[name]), f"{sys.modules[name].__package__}."
+            names += [name, *list_imported_user_modules(namespace), *list_prefixed_user_modules(facts)]
+            names += [item for item in list(sys.modules) if item.startswith(prefix) and is_user_module(item)]
+    return names
 
 
 def list_class_names(module: ModuleType) -> list[str]:
