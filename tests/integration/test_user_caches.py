@@ -2,7 +2,9 @@
 
 import concurrent.futures
 
+import numpy as np
 import pytest
+import xarray as xr
 
 import reorder as ro
 from reorder.user_code import cache_entries
@@ -97,3 +99,88 @@ def test_a_cached_method_of_a_global_with_a_handle_has_its_entries(client, write
     module = write_module("own_catalog", source)
     module.SCALE = module.CATALOG.get_scale() + 1
     assert ro.map(module.get_scales, [0]) == [module.get_scales(0)] == [(1, 2)]
+
+
+@pytest.mark.parametrize("location", LOCATIONS)
+@pytest.mark.parametrize(
+    ("result", "read"),
+    [
+        ("scipy.spatial.cKDTree(np.eye(50))", "load().query(np.eye(50)[7])[1]"),
+        ("Grid()", "load().total"),
+        ("xarray.open_dataset(PATH, engine='scipy')", "load().rain.values.sum()"),
+        ("Reader()", "load().read_byte(2)"),
+    ],
+)
+def test_a_large_entry_may_fill_its_own_caches_when_it_is_read(
+    client, define_program, tmp_path, monkeypatch, location, result, read
+):
+    monkeypatch.setattr(cache_entries, "MAX_SENT_BYTES", 1000)
+    xr.Dataset({"rain": ("x", np.ones(1000))}).to_netcdf(tmp_path / "rain.nc", engine="scipy")
+    source = f"""
+        import os, scipy.spatial, xarray
+        PATH = "{tmp_path}/rain.nc"
+        class Grid:
+            def __init__(self): self.areas = np.ones(1000)
+            @functools.cached_property
+            def total(self): return self.areas.sum()
+        class Reader:
+            def __init__(self): self.file, self.values = open(PATH, "rb"), dict()
+            def read_byte(self, index):
+                return self.values.setdefault(index, os.pread(self.file.fileno(), 1, index))
+        @functools.cache
+        def load(): return {result}
+        def function(_): return {read}
+    """
+    program = define_program(source, location)
+    expected = [program.function(0)]
+    assert ro.map(program.function, [0]) == expected
+    getattr(getattr(program.load(), "file", program.load()), "close", int)()
+
+
+@pytest.mark.parametrize("change", ["attrs.update(units='K')", "coords.update({'station': ['a', 'c']})"])
+def test_the_metadata_of_an_unsent_data_array_is_verified(client, define_program, monkeypatch, change):
+    monkeypatch.setattr(cache_entries, "MAX_SENT_BYTES", 1000)
+    source = """
+        import xarray
+        @functools.cache
+        def load(): return xarray.DataArray(np.ones((2, 500)), dict(station=["a", "b"]), ["station", "x"])
+        def function(_): return load().attrs, load().station.values.tolist()
+    """
+    program = define_program(source, "module")
+    expected = [program.function(0)]
+    assert ro.map(program.function, [0]) == expected
+    exec(f"load().{change}", vars(program))
+    with pytest.raises(RuntimeError, match="load returned another value"):
+        ro.map(program.function, [0])
+
+
+@pytest.mark.parametrize("location", LOCATIONS)
+def test_a_repeated_call_does_not_change_the_globals_twice(client, define_program, location):
+    source = """
+        import logging
+        LEVELS, FACTOR = [], 1
+        def add_levels(): LEVELS.extend([850, 500])
+        @functools.cache
+        def initialize():
+            global FACTOR
+            logging.getLogger("levels").debug("loading")
+            FACTOR *= 10
+            add_levels()
+        def function(_): return initialize() or (LEVELS, FACTOR)
+    """
+    program = define_program(source, location)
+    assert [program.function(0)] == ro.map(program.function, [0]) == [([850, 500], 10)]
+
+
+def test_a_computed_import_in_a_module_is_sent_or_raises(client, write_module):
+    source = """
+        import importlib
+        def read_scale(index): return importlib.import_module(f"own_region_{index}").SCALE
+        def read_any_scale(name): return importlib.import_module(name[::-1]).SCALE
+    """
+    module = write_module("own_importer", source)
+    for name in ("own_region_1", "own_other"):
+        write_module(name, "SCALE = 1").SCALE = 2
+    assert ro.map(module.read_scale, [1]) == [2]
+    with pytest.raises(RuntimeError, match="Write `import own_other` in the function"):
+        ro.map(module.read_any_scale, ["own_other"[::-1]])

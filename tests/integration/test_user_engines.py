@@ -11,6 +11,7 @@ import xarray as xr
 import zarr
 
 import reorder as ro
+from reorder.files.captured_reader import pickle_definitions
 
 pytestmark = pytest.mark.long
 
@@ -166,6 +167,30 @@ def get_descriptor(path):
         FileCache.descriptors.append(os.open(path, os.O_RDONLY))
     return FileCache.descriptors[0]
 """,
+    "ordered_dictionary": """
+import collections
+FILES = collections.OrderedDict()
+
+def get_descriptor(path):
+    return FILES.setdefault("station", open(path, "rb")).fileno()
+""",
+    "thread_local": """
+import threading
+STATE = threading.local()
+
+def get_descriptor(path):
+    return vars(STATE).setdefault("file", open(path, "rb")).fileno()
+""",
+    "instance": """
+class FilePool:
+    def __init__(self):
+        self.files = {}
+
+POOL = FilePool()
+
+def get_descriptor(path):
+    return POOL.files.setdefault(path, open(path, "rb")).fileno()
+""",
 }
 
 
@@ -179,6 +204,33 @@ def test_each_process_fills_the_cache_of_a_reader(tmp_path, cache_name):
     array = open_array(vars(module), 1)
     del sys.modules["caching_engine"]
     assert array.max().item() == 5
+
+
+@pytest.mark.parametrize("function_name", ["load_cached", "load_from_table"])
+def test_reader_carries_settings_for_files_but_not_their_cached_contents(tmp_path, function_name):
+    np.full(20_000, 5.0).tofile(path := str(tmp_path / "station"))
+    source = ENGINE_SOURCE.replace("float(SCALE)", f"{function_name}('{path}')[0] * TABLE['{path}', 'gain']")
+    source += "import functools\nTABLE = {}\n@functools.cache\n"
+    source += "def load_cached(path): return np.fromfile(path)\n"
+    source += "def load_from_table(path): return TABLE.setdefault(path, np.fromfile(path))\n"
+    (tmp_path / "loading_engine.py").write_text(source)
+    (module := importlib.import_module("loading_engine")).TABLE[path, "gain"] = 2
+    assert module.StationArray.get_scale() == 10
+    array, definitions = open_array(vars(module), 1), pickle_definitions([module.StationArray])
+    del sys.modules["loading_engine"]
+    assert array.max().item() == 10
+    assert len(definitions.data) < 20_000
+
+
+def test_reader_imports_and_pickles_with_the_modules_of_the_client(tmp_path):
+    (tmp_path / "engine_settings.py").write_text("GAIN = 1")
+    expression = "importlib.import_module('engine_settings').GAIN * len([pickle.dumps(StationArray)])"
+    source = ENGINE_SOURCE.replace("float(SCALE)", expression)
+    (tmp_path / "importing_engine.py").write_text(f"import importlib, pickle{source}")
+    importlib.import_module("engine_settings").GAIN = 2
+    array = open_array(vars(importlib.import_module("importing_engine")), 1)
+    del sys.modules["importing_engine"], sys.modules["engine_settings"]
+    assert array.max().item() == 2
 
 
 def test_reader_gets_an_assigned_global_that_it_also_initializes(tmp_path):

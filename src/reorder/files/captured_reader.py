@@ -8,7 +8,7 @@ import io
 import pickle
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from functools import cached_property, lru_cache, partial
 from importlib.util import resolve_name
@@ -61,19 +61,25 @@ def _import_captured(
     fromlist: Any = (),
     level: int = 0,
 ) -> ModuleType:
-    """Serves the import statements of a reader, which runs while its modules are not in sys.modules."""
+    """Serves the import statements of a store or codec, whose modules are not in sys.modules."""
     absolute_name = resolve_name("." * level + name, globals["__package__"]) if level else name
     if absolute_name in modules:
         return modules[absolute_name if fromlist else absolute_name.partition(".")[0]]
     return builtins.__import__(name, globals, locals, fromlist, level)
 
 
+class _LoadedDefinitions(NamedTuple):
+    values: list[Any]
+    modules: dict[str, ModuleType]
+    client_module_names: set[str]
+
+
 @lru_cache(maxsize=32)
-def _load_definitions(definitions: Definitions) -> Any:
+def _load_definitions(definitions: Definitions) -> _LoadedDefinitions:
     """The readers of all variables with equal code and globals share the result, and so its caches."""
     with _isolate_classes():
         if PackageState.instance is None:
-            return pickle.loads(definitions.data)
+            return _LoadedDefinitions(pickle.loads(definitions.data), {}, set())
         with isolate_modules(dict(definitions.sources)) as scope:
             modules: dict[str, ModuleType] = {}
             scope.builtins = vars(builtins) | {"__import__": partial(_import_captured, modules)}
@@ -81,7 +87,7 @@ def _load_definitions(definitions: Definitions) -> Any:
             modules.update(
                 {name: sys.modules[name] for name in scope.replaced_modules if name in sys.modules}
             )
-            return values
+            return _LoadedDefinitions(values, modules, scope.client_module_names)
 
 
 class _ObjectUnpickler(ClassPreservingUnpickler):
@@ -108,7 +114,7 @@ class CapturedObject(NamedTuple):
 
     def load_isolated(self) -> Any:
         """The result shares no class with the task's function, or with a reader that has other globals."""
-        return _load_object(self.data, _load_definitions(self.definitions))
+        return _load_object(self.data, _load_definitions(self.definitions).values)
 
 
 def load_captured_store(store: CapturedObject) -> Any:
@@ -124,13 +130,17 @@ class CapturedReader:
     """The reader and its file manager, which may be None."""
 
     @cached_property
-    def _objects(self) -> Any:
-        return self.captured.load_isolated()
+    def _objects(self) -> tuple[Any, _LoadedDefinitions]:
+        return self.captured.load_isolated(), _load_definitions(self.captured.definitions)
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
-        reader, manager = self._objects
-        try:
-            return np.asarray(reader[slices])
-        finally:
+        (reader, manager), definitions = self._objects
+        with ExitStack() as stack:
             if manager is not None:
-                manager.close()
+                stack.callback(manager.close)
+            if PackageState.instance is not None:  # importlib and pickle look in sys.modules.
+                scope = stack.enter_context(isolate_modules({}))
+                scope.client_module_names = definitions.client_module_names
+                for module in definitions.modules.values():
+                    scope.install_module(module)
+            return np.asarray(reader[slices])

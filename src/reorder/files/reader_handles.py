@@ -1,31 +1,50 @@
-"""Empties the globals in which the module of a reader keeps its open files, while that module is pickled."""
+"""Empties the globals in which the module of a reader keeps its files, while that module is pickled."""
 
 import ast
 import math
+import os
+import re
 import sys
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
+from copy import copy
 from functools import lru_cache, reduce
+from types import ModuleType
 from typing import Any
 
+from reorder.user_code.cache_entries import Entry, entry_filter
 from reorder.user_code.computed_names import list_imported_user_modules
 from reorder.user_code.handles import list_contents, measure_pickle
 from reorder.user_code.setups import setup_handles
 from reorder.user_code.user_modules import get_filename, is_user_module, read_source
 
 EmptyValues = dict[tuple[str, ...], str]
-"""By path of attribute names, the literal None, [] or {} that the source assigns."""
+"""By path of attribute names, the expression for None or for an empty container that the source assigns."""
+MAX_FILE_ENTRY_BYTES = 64 << 10
+"""A larger cached value for the path of a file would be repeated in the description of each variable."""
+_EMPTY_EXPRESSION = re.compile(
+    r"None|\[\]|\{\}|([\w.]+\.)?((dict|list|set|local|OrderedDict|WeakValueDictionary)\(\)"
+    r"|defaultdict\([\w.]+\)|(deque|LRUCache)\((maxlen=|maxsize=)?\d*\))"
+)
 
 
 def _find_empty_values(body: list[ast.stmt]) -> EmptyValues:
-    values: EmptyValues = {}
+    """This covers class attributes, and what __init__ assigns to an instance of a class in body."""
+    values, instance_values = EmptyValues(), dict[str, EmptyValues]()
     for node in body:
         if isinstance(node, ast.ClassDef):
             values |= {(node.name, *path): text for path, text in _find_empty_values(node.body).items()}
+            for method in node.body:
+                if isinstance(method, ast.FunctionDef) and method.name == "__init__":
+                    assigned = _find_empty_values(method.body)
+                    instance_values[node.name] = {path[1:]: assigned[path] for path in assigned if path[1:]}
         elif isinstance(node, ast.Assign | ast.AnnAssign) and node.value:
             targets = node.targets if isinstance(node, ast.Assign) else [node.target]
-            if (text := ast.unparse(node.value)) in ("None", "[]", "{}"):
-                values |= {(item.id,): text for item in targets if isinstance(item, ast.Name)}
+            text = ast.unparse(node.value)
+            members = instance_values.get(text.partition("(")[0], {})
+            for target in targets:
+                for path, item in ({(): text} if _EMPTY_EXPRESSION.fullmatch(text) else members).items():
+                    values[*ast.unparse(target).split("."), *path] = item
     return values
 
 
@@ -46,11 +65,42 @@ def _list_cache_groups(source_text: str) -> list[EmptyValues]:
 
 def _holds_handle(value: object, has_descriptors: bool) -> bool:
     is_descriptor = has_descriptors and int in map(type, [value, *list_contents(value)])
-    return id(value) not in setup_handles and (is_descriptor or measure_pickle(value) == math.inf)
+    return is_descriptor or measure_pickle(value, setup_handles) == math.inf
+
+
+def _is_sent_entry(key: Any, value: object) -> bool:
+    """Return False for a large value or a handle whose key has the path of a file. Tasks read that file."""
+    paths = [item for item in (key if type(key) is tuple else [key]) if isinstance(item, str | os.PathLike)]
+    return (
+        not any(map(os.path.isfile, paths))
+        or measure_pickle(value, setup_handles, MAX_FILE_ENTRY_BYTES) <= MAX_FILE_ENTRY_BYTES
+    )
+
+
+def _is_sent_call(entry: Entry) -> bool:
+    return _is_sent_entry((*entry[0], *entry[1].values()), entry[2])
 
 
 def _get_attribute(owner: Any, name: str) -> Any:
     return getattr(owner, name, None)
+
+
+def _empty_caches(module: ModuleType, group: EmptyValues, has_descriptors: bool, stack: ExitStack) -> None:
+    """stack restores the values."""
+    originals = {path: reduce(_get_attribute, path, module) for path in group}
+    values = dict(originals)
+    for path, value in originals.items():
+        if isinstance(value, dict) and (keys := [x for x in list(value) if not _is_sent_entry(x, value[x])]):
+            values[path] = copy(value)
+            for key in keys:
+                del values[path][key]
+    if any(_holds_handle(value, has_descriptors) for value in values.values()):
+        values = {path: eval(text, dict(vars(module))) for path, text in group.items()}
+    for path, value in values.items():
+        if value is not originals[path]:
+            owner = reduce(_get_attribute, path[:-1], module)
+            stack.callback(setattr, owner, path[-1], originals[path])
+            setattr(owner, path[-1], value)
 
 
 @contextmanager
@@ -58,15 +108,11 @@ def hide_open_files(module_names: Iterable[str]) -> Iterator[None]:
     """Each process then opens its own files. This covers the user's modules that module_names import."""
     names = sorted(set(filter(is_user_module, module_names)))
     with ExitStack() as stack:
+        stack.callback(entry_filter.reset, entry_filter.set(_is_sent_call))
         for name in names:  # The loop appends to the list.
             module = sys.modules[name]
             names += [item for item in list_imported_user_modules(vars(module)) if item not in names]
             text = source.text if (source := read_source(get_filename(module))) else ""
             for group in _list_cache_groups(text):
-                values = {path: reduce(_get_attribute, path, module) for path in group}
-                if any(_holds_handle(value, "os.open(" in text) for value in values.values()):
-                    for path, value in values.items():
-                        owner = reduce(_get_attribute, path[:-1], module)
-                        stack.callback(setattr, owner, path[-1], value)
-                        setattr(owner, path[-1], ast.literal_eval(group[path]))
+                _empty_caches(module, group, "os.open(" in text, stack)
         yield

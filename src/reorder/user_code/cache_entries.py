@@ -5,7 +5,10 @@ Stored array descriptions can name the public functions of this module.
 
 import gc
 import math
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Container
+from contextvars import ContextVar
+from copy import copy
 from functools import lru_cache, partial, update_wrapper
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -13,18 +16,26 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from reorder.user_code.code_facts import analyze_code, get_function_state
-from reorder.user_code.handles import compute_fingerprint, measure_pickle
+from reorder.user_code.handles import (
+    compute_fingerprint,
+    is_comparable,
+    list_xarray_variables,
+    measure_pickle,
+    walk_members,
+)
 from reorder.user_code.object_graph import SCALAR_TYPES
 from reorder.user_code.purity import is_stateless
 from reorder.user_code.task_scope import get_task_scope
-from reorder.user_code.user_modules import find_imported_names, is_installed_module
+from reorder.user_code.user_modules import find_imported_names, is_installed_module, is_user_code
 
 MAX_PLAIN_OBJECTS = 8192
 MAX_SENT_BYTES = 24 << 20
-"""Of the entries of one cache."""
+"""Of the entries of one cache that a task can compute again and compare."""
 
 Entry = tuple[tuple[Any, ...], dict[str, Any], Any]
 """The arguments, the keywords and the result of a call."""
+entry_filter = ContextVar[Callable[[Entry], bool] | None]("entry_filter", default=None)
+"""An entry for which it returns False is not sent."""
 
 
 def read_cache_entries(function: Any) -> list[Entry]:
@@ -65,6 +76,10 @@ class UnsentResult(NamedTuple):
     """A task calls the function again for this entry, and raises if the result has another fingerprint."""
 
     fingerprint: bytes
+    attributes: dict[str, Any]
+    """The picklable ones of an instance of the user's class. They replace those of the new result."""
+    is_loaded: bool
+    """Whether all its xarray objects are in memory. A new result may still be lazy."""
 
 
 class RepeatedCall(NamedTuple):
@@ -103,6 +118,7 @@ def _names_library(function: object) -> bool:
 def select_sent_entries(cached_function: Any, known_ids: Container[int] = ()) -> list[Entry]:
     """A result may be an UnsentResult or a RepeatedCall. Tasks have their own objects for known_ids."""
     entries = read_cache_entries(cached_function) if get_task_scope() is None else []
+    entries = list(filter(entry_filter.get(), entries))
     if entries and _is_pure(cached_function.__wrapped__):
         entries = [entry for entry in entries if type(entry[2]) not in SCALAR_TYPES]
     if entries and _names_library(cached_function.__wrapped__):
@@ -110,16 +126,37 @@ def select_sent_entries(cached_function: Any, known_ids: Container[int] = ()) ->
             (arguments, keywords, RepeatedCall(result) if _is_marker(result) else result)
             for arguments, keywords, result in entries
         ]
-    if measure_pickle(entries, known_ids) <= MAX_SENT_BYTES:
+    if measure_pickle(entries, known_ids, MAX_SENT_BYTES) <= MAX_SENT_BYTES:
         return entries
     sent_entries, remaining_bytes = list[Entry](), float(MAX_SENT_BYTES)
     for arguments, keywords, result in entries:
-        if (byte_count := measure_pickle((arguments, keywords, result), known_ids)) <= remaining_bytes:
+        byte_count = measure_pickle((arguments, keywords, result), known_ids)
+        if byte_count <= remaining_bytes or (byte_count < math.inf and not is_comparable(result)):
             remaining_bytes -= byte_count
             sent_entries.append((arguments, keywords, result))
         elif measure_pickle((arguments, keywords), known_ids) < math.inf:  # Or no task has the arguments.
-            sent_entries.append((arguments, keywords, UnsentResult(compute_fingerprint(result))))
+            members = getattr(result, "__dict__", {}) if is_user_code(type(result)) else {}
+            sent = {key: item for key, item in members.items() if measure_pickle(item, known_ids) < math.inf}
+            unsent = UnsentResult(compute_fingerprint(result), sent, byte_count < math.inf)
+            sent_entries.append((arguments, keywords, unsent))
     return sent_entries
+
+
+def _repeat_call(function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> None:
+    """The globals of function already have the effects of the client's call, so undo those of this one."""
+    namespace = dict(getattr(function, "__globals__", {}))
+    functions, copies = [function], list[tuple[Any, Any]]()
+    for helper in functions:  # The loop appends to the list.
+        for _, item in walk_members(_list_variables(helper)) if type(helper) is FunctionType else ():
+            if type(item) in (dict, list, set, defaultdict, OrderedDict):
+                copies.append((item, copy(item)))
+            elif type(item) is FunctionType and item.__globals__ is helper.__globals__:
+                functions += [] if item in functions else [item]
+    function(*arguments, **keywords)
+    getattr(function, "__globals__", {}).update(namespace)
+    for item, original in copies:
+        item.clear()
+        (item.extend if isinstance(item, list) else item.update)(original)
 
 
 def create_fillable_cache(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:
@@ -143,15 +180,23 @@ def fill_cache(cached_function: Any, state: tuple[list[Entry], dict[str, Any]]) 
             return function(*arguments, **keywords)
         if type(sent := results[0]) not in (RepeatedCall, UnsentResult):
             return results.pop()
+        if type(sent) is RepeatedCall:
+            _repeat_call(function, arguments, keywords)
+            return results.pop().result
         result = function(*arguments, **keywords)
-        if type(sent) is UnsentResult and compute_fingerprint(result) != sent.fingerprint:
+        if sent.attributes:
+            vars(result).update(sent.attributes)
+        for _, item in walk_members(result) if sent.is_loaded else ():
+            if list_xarray_variables(item):
+                item.load()
+        if compute_fingerprint(result) != sent.fingerprint:
             raise RuntimeError(
                 f"{function.__qualname__} returned another value in a task than the client has cached, which "
                 f"cannot be pickled in MAX_SENT_BYTES={MAX_SENT_BYTES}. Call its cache_clear() before the "
                 "launch, or pass the part that the function needs as an argument"
             )
         results.clear()
-        return result if type(sent) is UnsentResult else sent.result
+        return result
 
     def clear_cache() -> None:
         entries.clear()

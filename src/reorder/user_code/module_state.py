@@ -140,9 +140,7 @@ def capture_modules(names: Collection[str]) -> dict[str, ModuleState]:
         for path, value in _list_items(sys.modules[name]):
             if path[-1] == _ENTRIES_NAME:  # An entry may refer to a later global.
                 entries = select_sent_entries(value, all_locations)
-                states[name][path] = _capture_item(
-                    entries, partial(_pickle_state, names, all_locations, True)
-                )
+                states[name][path] = ItemState(0, _pickle_state(names, all_locations, True, entries))
                 continue
             state = states[name][path] = _capture_item(value, dump)
             is_opaque = len(path) == 1 and str(state.fingerprint).endswith("[]")
@@ -231,7 +229,8 @@ def _restore_item(
         raise RuntimeError(
             f"{module.__name__}.{'.'.join(path)} differs from the value that its source file gives "
             f"it, or may do so, and cannot be pickled in MAX_MODULE_STATE_BYTES={MAX_MODULE_STATE_BYTES}. "
-            "Assign it in a function that you pass to client.register_setup, or create it inside the function"
+            "Assign a handle in a function that you pass to client.register_setup, and return large data "
+            "from a function with functools.cache"
         )
     _assign_item(owner, path[-1], pickle.loads(expected.data))
 
