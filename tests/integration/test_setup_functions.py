@@ -218,3 +218,21 @@ def test_a_retry_reuses_no_tile_from_before_a_setup(client):
         values.map_blocks(add_slowly, dtype=int)
     client.register_setup(make_setup(2))
     assert values.map_blocks(add_slowly, dtype=int).compute().tolist() == [2, 2, 2, 3]
+
+
+@pytest.mark.parametrize("location", ["script", "module", "source"])
+@pytest.mark.parametrize("target", ["STATE['database']", "Settings.database", "SETTINGS.database"])
+def test_a_setup_may_store_a_handle_in_an_object_that_still_travels(client, define_program, location, target):
+    source = f"""
+        import sqlite3
+        class Settings: database = None
+        STATE, SETTINGS = dict(scale=1), Settings()
+        def connect(): {target} = sqlite3.connect(":memory:")
+        def function(_): return {target}.execute("select 3").fetchone()[0] * STATE["scale"]
+    """
+    program = define_program(source, location)
+    for program.STATE["scale"] in (1, 2):
+        client.register_setup(program.connect)
+        assert ro.map(program.function, [0]) == [3 * program.STATE["scale"]]
+    program.STATE["scale"] = 4
+    assert ro.map(program.function, [0]) == [12]

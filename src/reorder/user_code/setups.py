@@ -5,10 +5,12 @@ See journal/decisions/setup-functions.md.
 
 import pickle
 import sys
+from collections.abc import Mapping
 from typing import Any
 
 from msgspec import Struct, msgpack
 
+from reorder.user_code.handles import walk_members
 from reorder.user_code.import_seeds import preserve_global_generators
 from reorder.user_code.library_settings import restore_sent_options
 from reorder.user_code.process_state import assign_variables, enter_directory
@@ -28,10 +30,21 @@ class Setup(Struct, frozen=True, array_like=True):
     working_directory: bytes
 
 
-setup_handles: dict[int, tuple[tuple[str, str, str], object]] = {}
-"""In the client, by id: each unpicklable global that a setup has assigned, after its get_handle arguments."""
-_namespaces: dict[str, dict[str, dict[str, Any]]] = {}
-"""By label and module name, the globals that each setup has left in this process."""
+setup_handles: dict[int, tuple[tuple[str, ...], object]] = {}
+"""In the client, by id: each unpicklable object that a setup has stored, after its get_handle arguments."""
+_members: dict[str, dict[str, Any]] = {}
+"""By label, the result of index_members after each setup in this process."""
+
+
+def index_members(modules: Mapping[str, object]) -> dict[str, Any]:
+    """Return the globals and the objects in them, by a path that is equal in all processes."""
+    return {
+        ".".join([module_name, name, *map(repr, keys)]): item
+        for module_name, module in modules.items()
+        for name, value in list(getattr(module, "__dict__", {}).items())
+        if not name.startswith("__")
+        for keys, item in walk_members(value)
+    }
 
 
 def run_setup(data: bytes) -> None:
@@ -42,19 +55,17 @@ def run_setup(data: bytes) -> None:
         pickle.loads(setup.function)()
         modules = {name: sys.modules[name] for name in scope.replaced_modules if name in sys.modules}
         modules["__main__"] = scope.main_module
-        _namespaces[setup.label] = {name: vars(module) for name, module in modules.items()}
+        _members[setup.label] = index_members(modules)
 
 
-def get_handle(label: str, module_name: str, name: str) -> Any:
-    """Return this process's own value of a global that a setup has assigned."""
-    for location, value in setup_handles.values():
-        if location == (label, module_name, name):
-            return value
-    try:
-        return _namespaces[label][module_name][name]
-    except KeyError:
+def get_handle(label: str, *paths: str) -> Any:
+    """Return this process's own value of an object that a setup has stored under one of paths."""
+    values = [value for location, value in setup_handles.values() if location == (label, *paths)]
+    values += [_members[label][path] for path in paths if path in _members.get(label, ())]
+    if not values:
         raise RuntimeError(
-            f"{module_name}.{name} cannot be pickled, and the setup function {label} has assigned it in the "
-            "client but not in this executor. Register that function with this client, and let it assign "
-            "the global in every process"
-        ) from None
+            f"{paths[0]} cannot be pickled, and the setup function {label} has assigned it in the client but "
+            "not in this executor. Register that function with this client, and let it assign the object in "
+            "every process"
+        )
+    return values[0]

@@ -5,6 +5,7 @@ import secrets
 import sys
 from collections.abc import Callable
 from contextlib import ExitStack
+from typing import Any
 
 from msgspec import msgpack
 
@@ -15,7 +16,7 @@ from reorder.user_code.client_settings import describe_unit_registry, select_var
 from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.handles import measure_pickle
 from reorder.user_code.process_state import get_working_directory
-from reorder.user_code.setups import Setup, setup_handles
+from reorder.user_code.setups import Setup, index_members, setup_handles
 from reorder.user_code.user_modules import is_user_module
 
 MAX_SETUP_BYTES = 1 << 20
@@ -41,7 +42,7 @@ def register_setup(session: Session, function: Callable[[], object], resources: 
                 f"MAX_SETUP_BYTES={MAX_SETUP_BYTES}. Let it load its data from a file"
             )
         names = ["__main__", *filter(is_user_module, list(sys.modules))]
-        namespaces = {name: dict(vars(sys.modules[name])) for name in names}
+        old_members = index_members(modules := {name: sys.modules[name] for name in names})
         function()
         previous = registered_setups.get(session, ())
         try:
@@ -54,9 +55,20 @@ def register_setup(session: Session, function: Callable[[], object], resources: 
             raise
         setup_unit_registries[setups] = registries[0]
         resources.callback(setup_unit_registries.pop, setups)
-        for module_name, namespace in namespaces.items():
-            for name, value in list(getattr(sys.modules.get(module_name), "__dict__", {}).items()):
-                is_assigned = value is not namespace.get(name) and not name.startswith("__")
-                if is_assigned and id(value) not in setup_handles and measure_pickle(value) == math.inf:
-                    setup_handles[id(value)] = (label, module_name, name), value
-                    resources.callback(setup_handles.pop, id(value))
+        for value, paths in _list_new_handles(old_members, index_members(modules)):
+            setup_handles[id(value)] = (label, *paths), value
+            resources.callback(setup_handles.pop, id(value))
+
+
+def _list_new_handles(old_members: dict[str, Any], members: dict[str, Any]) -> list[tuple[Any, list[str]]]:
+    """Return the innermost new objects without a pickle, and their paths. Their owners travel by value."""
+    known_ids, paths = {*map(id, old_members.values()), *setup_handles}, dict[int, list[str]]()
+    for path, value in members.items():
+        if id(value) not in known_ids:
+            paths.setdefault(id(value), []).append(path)
+    handles, handle_ids = [], set(setup_handles)
+    for value_paths in sorted(paths.values(), key=lambda item: -len(max(item, key=len))):
+        if measure_pickle(value := members[value_paths[0]], handle_ids) == math.inf:
+            handle_ids.add(id(value))
+            handles.append((value, value_paths))
+    return handles
