@@ -12,6 +12,7 @@ from collections import Counter
 from collections.abc import Sequence
 from datetime import date, timedelta
 from decimal import Decimal
+from pathlib import PurePath
 from types import BuiltinFunctionType, CellType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -30,7 +31,7 @@ from reorder.user_code.user_modules import get_package_name, is_user_code
 
 _PICKLING_PACKAGES = sys.stdlib_module_names | {"cloudpickle", "numpy", "reorder"}
 """An item names their definitions itself, so that a retry with other types of data has the same kernel."""
-_IMMUTABLE_TYPES = (*SCALAR_TYPES, date, timedelta, Decimal, np.number, np.bool_, np.datetime64)
+_IMMUTABLE_TYPES = (*SCALAR_TYPES, date, timedelta, Decimal, PurePath, np.number, np.bool_, np.datetime64)
 
 
 class SharedObjects:

@@ -3,11 +3,12 @@
 import gc
 import sys
 from functools import lru_cache
-from types import BuiltinFunctionType, FunctionType
+from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
 
+from reorder.user_code.package_scope import read_namespace
 from reorder.user_code.user_modules import is_installed_module, is_user_code
 
 NAMED_CALLABLE_TYPES = (FunctionType, BuiltinFunctionType, np.ufunc, type(np.mean))
@@ -24,6 +25,16 @@ def find_numba_owner(ufunc: np.ufunc) -> object:
         return None
     candidates = filter(is_numba_object, gc.get_objects())
     return next((item for item in candidates if getattr(item, "__dict__", {}).get("ufunc") is ufunc), None)
+
+
+@lru_cache(maxsize=256)
+def find_ufunc_module(ufunc: np.ufunc) -> str | None:
+    """Return an installed module that holds ufunc. pickle would accept the script that has imported it."""
+    for name, module in list(sys.modules.items()):
+        namespace = read_namespace(module) if issubclass(type(module), ModuleType) else {}
+        if namespace.get(ufunc.__name__) is ufunc and is_installed_module(name):
+            return name
+    return None
 
 
 def find_replaced_name(function: Any) -> str | None:

@@ -11,6 +11,7 @@ import typing
 from collections import defaultdict
 from collections.abc import Callable
 from functools import cached_property, partial, singledispatch
+from importlib import import_module
 from itertools import pairwise
 from types import FunctionType
 from typing import Any, NoReturn
@@ -28,6 +29,7 @@ from reorder.user_code.builtin_subclasses import (
 )
 from reorder.user_code.code_facts import analyze_code
 from reorder.user_code.code_loading import PYTHON_VERSION, create_cell, select_last
+from reorder.user_code.named_callables import find_ufunc_module
 from reorder.user_code.sentinels import reduce_sentinel
 from reorder.user_code.user_modules import get_imported_module, is_installed_module, is_user_code
 
@@ -162,8 +164,15 @@ def reduce_standard_object(value: Any) -> Any:
     return reduce_extended_instance(value)
 
 
+def load_ufunc(module_name: str, name: str) -> Any:
+    return getattr(import_module(module_name), name)
+
+
 def reduce_extended_instance(value: Any) -> Any:
     """Return NotImplemented unless the default reduction would lose attributes, contents or identity."""
+    is_foreign_ufunc = type(value) is np.ufunc and vars(np).get(value.__name__) is not value
+    if is_foreign_ufunc and (module_name := find_ufunc_module(value)):
+        return load_ufunc, (module_name, value.__name__)
     if (reduction := reduce_sentinel(value)) is not NotImplemented:
         return reduction
     if issubclass(type(value), Struct) and is_user_code(type(value)):
