@@ -330,8 +330,11 @@ def test_replaced_zip_archive_is_detected(tmp_path, server_url, name, is_read_fi
     array = ro.from_zarr(f"zip::{server_url}/{name}.zip")
     assert not is_read_first or array.min().item() == 1
     write_archive(2)
-    with suppress(OSError):  # A process may still have the old archive in its cache.
-        assert array.max().item() == 1
+    try:
+        outcome = str(array.max().item())
+    except OSError as error:
+        outcome = str(error)
+    assert outcome == "1" or "c/0" in outcome  # A process may still have the old archive in its cache.
     assert ro.from_zarr(f"zip::{server_url}/{name}.zip").sum().item() == 8
 
 

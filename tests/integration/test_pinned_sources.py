@@ -62,6 +62,14 @@ def test_new_packing_is_detected_before_the_first_read(client, tmp_path, url, za
         opened.t.max().item()
 
 
+def test_chunk_with_new_codecs_is_changed_and_not_corrupt(client, tmp_path, url):
+    zarr.create_array(tmp_path, data=VALUES)
+    array = ro.from_zarr(url)
+    zarr.create_array(tmp_path, data=VALUES, compressors=None, overwrite=True)
+    with pytest.raises(ro.SourceChangedError, match="was replaced"):
+        array.max().item()
+
+
 def require_positive(values):
     if (values < 0).any():
         raise ValueError("negative")

@@ -133,8 +133,15 @@ class ObjectSnapshot:
         ):
             # The context collects the files that the store opens.
             context = copy_context()
-            for _ in pool.map(lambda read: context.copy().run(self._read_file, read), reads):
-                pass
+            try:
+                for _ in pool.map(lambda read: context.copy().run(self._read_file, read), reads):
+                    pass
+            except CorruptSourceError:
+                self._check_metadata()  # The chunk may have the codecs of a newer array.
+                raise
+        self._check_metadata()
+
+    def _check_metadata(self) -> None:
         if self.metadata is not None:
             metadata = _read_metadata(self.client, self.prefix, self.metadata_name)
             if metadata is None or not decodes_alike(metadata, self.metadata):
