@@ -16,7 +16,7 @@ about 100 small programs on a `LocalCluster`, and compared those of iterators, r
 | An object array whose elements are functions such as `np.loadtxt` is refused in deferred mode | Left: exotic, and the error names the way out |
 | A returned lambda is refused for a global such as `pi` or `scipy.stats.norm` | Left: it is the stated contract |
 
-Of 45 functions of NumPy, SciPy, pandas, xarray, Numba and scikit-learn, none was refused in deferred mode. Ten waited: for `getattr`, `zoneinfo`,
+Of 47 functions of NumPy, SciPy, pandas, xarray, Numba and scikit-learn, none was refused in deferred mode. Ten waited: for `getattr`, `zoneinfo`,
 `grey_opening`, a captured dataset of netCDF4, or a dataclass with fields such as `profile`. `profile` and `loadings` no longer count as file operations.
 The task of `benchmarks/precision_cost.py` does not wait. A log of the waits in 225 tests of deferred launches showed one test that lost
 its purpose, that of the order of setups.

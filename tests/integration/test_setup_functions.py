@@ -14,6 +14,7 @@ import xarray as xr
 import zarr
 
 import reorder as ro
+from reorder.user_code import deferral
 from tests.capacity_support import VALUES, connect_with_capacity, count_recomputed_tiles, open_archive
 from tests.integration.test_installed_packages import client as client
 from tests.integration.test_installed_packages import cluster as cluster
@@ -44,7 +45,8 @@ def get_offsets():
     return set(ro.map_blocks(add_offset, ro.zeros(8, chunks=1), dtype=float).compute().tolist())
 
 
-def test_setups_apply_in_program_order_and_not_to_the_next_client(cluster):
+def test_setups_apply_in_program_order_and_not_to_the_next_client(cluster, monkeypatch):
+    monkeypatch.setattr(deferral, "DEFERRED_PACKAGES", deferral.DEFERRED_PACKAGES | {"csv"})
     with ro.connect(cluster.address, mode="deferred", min_block_elements=1) as client:
         results = []
         for offset in (1, 2):
