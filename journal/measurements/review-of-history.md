@@ -27,8 +27,10 @@ directories of release 0.3 would prevent their upgrade.
 - A restore onto a full disk leaves it empty. A backup without one node or one coordinator is complete. One without two coordinators or
   its connection file does not start.
 - A backup of a running cluster raises `DataLostError`, or its nodes are refused.
+- A coordinator that missed a compaction catches up, across the upgrade from 0.3 and from 0.4, and in eight later restarts.
+- With a blackhole route to one node's port, `reorder down` fails at once and names that node. The data is intact.
 
-Not tried: a network partition during the stop, and a power loss during a restore.
+Not tried: a power loss during a restore.
 
 ## Changed tests
 
