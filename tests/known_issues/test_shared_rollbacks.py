@@ -50,9 +50,6 @@ def test_error_that_a_worker_returns_is_not_raised_again(run):
     sync_client(run)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ro.ClusterMemoryError, reason="the error belongs to a thread, not a job"
-)
 def test_next_job_of_a_worker_does_not_get_a_handled_error(run):
     has_written, has_failed = Event(), Event()
 

@@ -145,6 +145,25 @@ def test_running_worker_gets_the_error_that_the_main_thread_has_handled(run):
     sync_client(run)
 
 
+def test_main_thread_gets_the_error_of_a_job_that_ends_without_another_call(run):
+    barrier = Barrier(2, timeout=60)
+
+    def update_total():
+        increment_total(run)
+        barrier.wait()
+        barrier.wait()
+
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(update_total)
+        barrier.wait()
+        call_in_thread(handle_failed_commit, run)
+        barrier.wait()
+        pool.submit(sync_client, run).result()
+        with pytest.raises(ro.ClusterMemoryError):
+            sync_client(run)
+    sync_client(run)
+
+
 def test_pending_error_does_not_keep_the_array_alive(run):
     increment_total(run)
     call_in_thread(handle_failed_commit, run)

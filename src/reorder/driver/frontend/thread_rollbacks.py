@@ -1,11 +1,12 @@
 """Raises a ClusterError also in the other threads whose launches it has rolled back.
 
-The main thread gets the error of a thread that has ended or is idle in a pool.
+The main thread gets the error of a thread or a pool's job that has ended.
 """
 
 import gc
 import sys
 import threading
+from concurrent.futures import Future
 from inspect import CO_COROUTINE
 from operator import setitem
 from traceback import walk_stack
@@ -38,6 +39,8 @@ class _UndoneWrites(NamedTuple):
     """Those of one thread in one rollback."""
 
     thread_id: int
+    job: ref[Future[object]] | None
+    """What that thread of a ThreadPoolExecutor was running at the rollback."""
     error: ClusterError
     """A copy, because the traceback of the original keeps arrays alive."""
     raised_errors: list[ref[ClusterError]]
@@ -48,6 +51,12 @@ class _UndoneWrites(NamedTuple):
     discarded_registers: list[ref[Register]]
     pinned_registers: list[Register]
     """The restored ones. The thread may have rebound one to an array that is now discarded."""
+
+    def find_receiver_id(self) -> int:
+        """The worker's next job has lost nothing."""
+        if self.job is not None and ((future := self.job()) is None or future.done()):
+            return threading.main_thread().native_id or 0
+        return find_receiver_id(self.thread_id)
 
 
 class ThreadRollbacks:
@@ -84,6 +93,7 @@ class ThreadRollbacks:
                 if (record := records.get(thread_id)) is None:
                     record = records[thread_id] = _UndoneWrites(
                         find_receiver_id(thread_id),
+                        _find_job(thread_id),
                         _copy_error(error),
                         raised_errors,
                         notified_ids,
@@ -134,7 +144,7 @@ class ThreadRollbacks:
         ]
         for record in self._records:
             references = record.updated_registers + (record.discarded_registers if includes_discarded else [])
-            if any(item() for item in references) and find_receiver_id(record.thread_id) == thread_id:
+            if any(item() for item in references) and record.find_receiver_id() == thread_id:
                 history.retain_registers(get_attached_fault(record.error), record.pinned_registers)
                 self._records = [item for item in self._records if item is not record]
                 if thread_id not in record.notified_ids:
@@ -158,6 +168,15 @@ def find_receiver_id(thread_id: int) -> int:
     if any(get_module_name(frame) not in _POOL_MODULES for frame in _get_other_stacks().get(thread_id, ())):
         return thread_id
     return threading.main_thread().native_id or 0
+
+
+def _find_job(thread_id: int) -> ref[Future[object]] | None:
+    for frame in _get_other_stacks().get(thread_id, ()):
+        if get_module_name(frame) == "concurrent.futures.thread" and (
+            future := getattr(frame.f_locals.get("self"), "future", None)
+        ):
+            return ref(future)
+    return None
 
 
 def _get_other_stacks() -> dict[int, list[FrameType]]:
