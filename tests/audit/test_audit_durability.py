@@ -55,15 +55,16 @@ def test_accumulator_that_was_saved_as_zeros_survives(cluster):
 
 @pytest.mark.long
 def test_lost_array_does_not_block_updates_of_a_durable_one(cluster):
-    with ro.connect(cluster.address, data_loss_timeout=1) as client:
-        durable_array = upload_ones()
+    with ro.connect(cluster.address) as client:
+        client.publish("durable", upload_ones())
         client.sync(durable=True)
-        volatile_array = upload_ones() + 3
-        client.sync()
+    with ro.connect(cluster.address) as client:
+        client.publish("volatile", upload_ones() + 3)
+    cluster.restart()
+    with ro.connect(cluster.address, data_loss_timeout=1) as client:
+        client.publish("durable", client.get_published("durable") + 1)
         cluster.restart()
-        durable_array += 1
-        assert np.all(np.asarray(durable_array) == 2)
-        del volatile_array
+        assert np.all(np.asarray(client.get_published("durable")) == 2)
 
 
 @pytest.mark.long
@@ -110,7 +111,8 @@ def test_stale_snapshot_does_not_keep_the_last_node_from_returning_its_arrays():
 
 
 @pytest.mark.long
-def test_unrelated_array_that_exceeds_the_disks_is_reported_and_loses_no_update():
+@pytest.mark.parametrize("is_enlarged_later", [False, True])
+def test_unrelated_array_that_exceeds_the_disks_is_reported_and_loses_no_update(is_enlarged_later):
     with (
         ro.LocalCluster(2, "256MiB", executors_per_node=1, disk_limit="40MiB") as cluster,
         ro.connect(cluster, commit_interval=1000) as client,
@@ -121,6 +123,8 @@ def test_unrelated_array_that_exceeds_the_disks_is_reported_and_loses_no_update(
         unrelated = ro.map_blocks(np.sin, ro.arange(8 << 20, dtype=float, chunks=1 << 18), dtype=float)
         with pytest.raises(ro.ClusterMemoryError, match="67,108,864 bytes from"):
             client.sync()
+        if is_enlarged_later:
+            state = np.concatenate([state, state]) + 0
         del unrelated
         client.sync()
         cluster.restart()

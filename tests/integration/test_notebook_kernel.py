@@ -293,3 +293,24 @@ def test_update_of_an_array_in_the_history_is_durable(connect_kernel, shared_clu
     kernel.run_valid_cell("saved = saved + 10; client.close()")
     with ro.connect(shared_cluster.address) as client:
         assert [10, 11, 12, 13] in [array.compute().tolist() for array in client.recover_arrays().values()]
+
+
+@pytest.mark.parametrize(
+    "cell",
+    [
+        "saved = _; saved = saved + 10",
+        "rejected = saved; saved = _; client.sync(); saved = saved + 10",
+        "saved = _; saved = ro.map_blocks(lambda tile: tile + 10, saved, dtype=int)",
+        "saved = _; saved = ro.asarray(saved.compute() + 10)",
+        "saved = _ + 10",
+    ],
+    ids=["ufunc", "after_sync", "function", "upload", "without_variable"],
+)
+def test_update_of_an_array_that_returned_from_the_history_is_durable(connect_kernel, shared_cluster, cell):
+    kernel = connect_kernel()
+    kernel.run_valid_cell("saved = ro.arange(4).persist(); client.sync(durable=True); saved")
+    kernel.run_valid_cell("saved = saved + 1; client.sync()")
+    kernel.run_valid_cell(f"{cell}; client.sync()")
+    kernel.run_valid_cell("assert saved.register.key in client.session.channel.snapshot.keys; client.close()")
+    with ro.connect(shared_cluster.address) as client:
+        assert [10, 11, 12, 13] in [array.compute().tolist() for array in client.recover_arrays().values()]
