@@ -184,3 +184,33 @@ def test_a_computed_import_in_a_module_is_sent_or_raises(client, write_module):
     assert ro.map(module.read_scale, [1]) == [2]
     with pytest.raises(RuntimeError, match="Write `import own_other` in the function"):
         ro.map(module.read_any_scale, ["own_other"[::-1]])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="assignments are found in source text")
+def test_a_handle_that_is_assigned_by_a_computed_name_raises(client, write_module):
+    source = """
+        import concurrent.futures
+        WORKERS = concurrent.futures.ThreadPoolExecutor(1)
+        def count_workers(_): return WORKERS._max_workers
+    """
+    module = write_module("own_configured_pool", source)
+    vars(module).update({"workers".upper(): concurrent.futures.ThreadPoolExecutor(2)})
+    with pytest.raises(RuntimeError, match="WORKERS differs"):
+        ro.map(module.count_workers, [0])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only globals and their containers are restored"
+)
+def test_a_repeated_call_does_not_change_a_class_attribute_twice(client, define_program):
+    source = """
+        import logging
+        class Settings: factor = 1
+        @functools.cache
+        def initialize():
+            logging.getLogger("levels").debug("loading")
+            Settings.factor *= 10
+        def function(_): return initialize() or Settings.factor
+    """
+    program = define_program(source, "module")
+    assert [program.function(0)] == ro.map(program.function, [0])

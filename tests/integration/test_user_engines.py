@@ -167,6 +167,15 @@ def get_descriptor(path):
         FileCache.descriptors.append(os.open(path, os.O_RDONLY))
     return FileCache.descriptors[0]
 """,
+    "two_tables": """
+FILES = {}
+SIZES = {}
+
+def get_descriptor(path):
+    if path not in SIZES:
+        FILES[path], SIZES[path] = open(path, "rb"), os.path.getsize(path)
+    return FILES[path].fileno()
+""",
     "ordered_dictionary": """
 import collections
 FILES = collections.OrderedDict()
@@ -386,3 +395,14 @@ def test_each_codec_of_the_script_has_the_globals_of_its_opening(tmp_path):
         arrays.append(open_ones(tmp_path / str(len(arrays)), namespace["ScalingCodec"]()))
         assert arrays[-1][:1].sum().item() == 1
     assert [array[1:].sum().item() for array in arrays] == [2, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a codec runs outside the scope of its modules")
+def test_codec_imports_the_module_of_the_client_by_a_computed_name(tmp_path, import_codec):
+    (tmp_path / "codec_settings.py").write_text("GAIN = 1")
+    importlib.import_module("codec_settings").GAIN = 2
+    source = CODEC_SOURCE.replace("SCALE = 1", "import importlib")
+    module = import_codec(source.replace("SCALE", "importlib.import_module('codec_settings').GAIN"))
+    array = open_ones(tmp_path / "a", module.ScalingCodec())
+    del sys.modules["codec_settings"]
+    assert array.sum().item() == 3

@@ -48,17 +48,27 @@ def _find_empty_values(body: list[ast.stmt]) -> EmptyValues:
     return values
 
 
+def _list_written_names(function: ast.AST) -> Iterator[str]:
+    for node in ast.walk(function):
+        if isinstance(node, ast.Global):
+            yield from node.names
+        elif (isinstance(node, ast.Subscript) and isinstance(node.ctx, ast.Store)) or (
+            isinstance(node, ast.Attribute) and node.attr in ("append", "add")
+        ):
+            yield ast.unparse(node.value)
+
+
 @lru_cache(maxsize=64)
 def _list_cache_groups(source_text: str) -> list[EmptyValues]:
-    """The names of one global statement describe each other, as a path and its file do."""
+    """The globals that one function writes describe each other, as a path and its file do."""
     try:
         values = _find_empty_values((tree := ast.parse(source_text)).body)
     except (SyntaxError, ValueError):
         return []
     groups: list[EmptyValues] = [
-        {(name,): values[name,] for name in node.names if (name,) in values}
+        {(name,): values[name,] for name in _list_written_names(node) if (name,) in values}
         for node in ast.walk(tree)
-        if isinstance(node, ast.Global)
+        if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef)
     ]
     return groups + [{path: text} for path, text in values.items() if text != "None" or len(path) > 1]
 
@@ -94,7 +104,8 @@ def _empty_caches(module: ModuleType, group: EmptyValues, has_descriptors: bool,
             values[path] = copy(value)
             for key in keys:
                 del values[path][key]
-    if any(_holds_handle(value, has_descriptors) for value in values.values()):
+    is_filtered = len(group) > 1 and any(values[path] is not originals[path] for path in group)
+    if is_filtered or any(_holds_handle(value, has_descriptors) for value in values.values()):
         values = {path: eval(text, dict(vars(module))) for path, text in group.items()}
     for path, value in values.items():
         if value is not originals[path]:
