@@ -24,3 +24,5 @@ raises. Sending that list with every launch would change all reuse keys whenever
 
 **Tests that now require a refusal:** `test_a_replaced_handle_without_a_path_reaches_tasks` and
 `test_a_module_whose_whole_name_is_computed_has_the_clients_globals`. Each then applies the remedy that the error names.
+
+[The review](../measurements/review-of-function-state.md) has later corrections.

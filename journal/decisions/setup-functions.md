@@ -25,5 +25,4 @@ with other setups needs up to two new executors per task. If a task needs the la
 
 **Tests that now state the contract,** each with the default in tasks and then the remedy: `test_unnamed_state_of_a_platform_package_reaches_tasks`,
 `test_a_changed_cached_object_of_a_package_reaches_tasks`, `test_a_change_of_an_unpicklable_object_of_a_package_reaches_tasks` and
-`test_a_successful_launch_leaves_no_change_in_numpy`. `test_a_function_with_effects_keeps_its_cache_between_tiles` keeps its bound, and fills the
-cache in a setup. Without one, each subtask still starts with the client's entries.
+`test_a_successful_launch_leaves_no_change_in_numpy`. [The review](../measurements/review-of-function-state.md) has later corrections.

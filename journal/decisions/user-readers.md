@@ -24,3 +24,5 @@ still finds the node's file.
 **Changed tests.** Two required the import by name: that the top level has its effects in executors, and that a global has the executor's process
 id. They now require the error and the setup, and one execution of a source. The test of the codec's `PicklingError` went with that error.
 A codec that uses a handle which the program has assigned now raises, as a function does.
+
+[The review](../measurements/review-of-function-state.md) has later corrections.

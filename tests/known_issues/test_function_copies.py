@@ -19,8 +19,16 @@ def test_a_returned_lambda_has_the_globals_of_the_client(client, define_program)
         ro.map(script.create_model, [1])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each subtask has an empty cache")
 def test_a_function_with_effects_keeps_its_cache_between_tiles(define_program, tmp_path):
-    """It does if a setup fills the cache. An entry that a task adds ends with that task."""
+    assert count_model_loads(define_program, tmp_path, has_setup=False) <= 6
+
+
+def test_a_function_with_effects_has_the_cache_that_a_setup_has_filled(define_program, tmp_path):
+    assert count_model_loads(define_program, tmp_path, has_setup=True) <= 6
+
+
+def count_model_loads(define_program, tmp_path, has_setup):
     source = """
         import functools, time, numpy
         WEIGHTS = numpy.ones(300_000)
@@ -34,10 +42,11 @@ def test_a_function_with_effects_keeps_its_cache_between_tiles(define_program, t
     script, log_path = define_program(source, "script"), tmp_path / "setups"
     with ro.LocalCluster(2, "128MiB", executors_per_node=1) as cluster, ro.connect(cluster) as client:
         load_model, path = script.load_model, str(log_path)
-        client.register_setup(lambda: load_model(path))
+        if has_setup:
+            client.register_setup(lambda: load_model(path))
         ones = ro.asarray(np.ones(12), chunks=1)
         assert ones.map_blocks(script.scale_tile, path, dtype=float, side_effects=True).sum().item() == 24
-    assert len(log_path.read_text()) <= 6
+    return len(log_path.read_text())
 
 
 def test_a_deep_copy_of_an_object_array_has_its_own_elements(client, define_program):
