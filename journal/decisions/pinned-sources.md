@@ -6,6 +6,8 @@ Opening sampled a store that it could not list: the versions of 64 chunks, of al
 compared with the server's clock. A dataset without `chunks=` was examined only up to 20,000 chunks. Above each limit a change gave wrong values silently, and
 OPeNDAP was not checked at all. Expected failures showed each case. In the other direction, a mirror's ETag raised for an unchanged file.
 
+A [review](../measurements/review-of-sources.md) later made the cells smaller, and added two checks of NetCDF files before their first read.
+
 ## Options
 
 | Option | Result |
