@@ -10,7 +10,6 @@ pydap for OPeNDAP with constraints.
 | One task reports over 64 KiB of digests, as in a reduction of 100 MB over OPeNDAP | Every node that ran such a task exited: the filter of repeated warnings hashed a writable memoryview | Only text is filtered |
 | A NetCDF file on HTTP, or an OPeNDAP dataset, is packed again before a chunk's first read | 16 from a variable that always held 8: new integers with the old `scale_factor` | Each read compares the decoding attributes with the opening's |
 | A NetCDF file on HTTP is rewritten with an equal size | One array mixed two files, which release 0.4 detected | See below |
-| `copy()` of a variable of the netcdf4 engine | The copy had its own pins, and could contradict the original | The pins are found by the id of the file manager |
 | A Zarr array on HTTP is replaced by one with other codecs or chunks | `CorruptSourceError` for an intact store | The metadata is compared first |
 
 ### When another ETag is a change
@@ -49,6 +48,7 @@ encodings. The index and the chunks of a shard on HTTP have that risk already; i
 - `to_zarr`, a region write and `to_netcdf` from a changed source write nothing. Writing back to a custom store keeps the live arrays.
 - Scalars, empty arrays, NaN payloads, strings, times, structured and big-endian dtypes. Objects are loaded at the opening, and so is a variable of the pydap engine, as in 0.4.
 - Random selections over OPeNDAP. A dataset without `chunks=` that gets new packing, codecs, chunks or a shorter shape before its first `.chunk()` gives no wrong value.
+- A wrong guess: that `copy()` of a variable of the netcdf4 engine loses its pins. xarray's copies share the backend, so a fix for it was removed again.
 - A later client cannot read a reference to a user's engine, and says so. An outage of a remote archive raises, and pins no fill value.
 
 ## Verdicts on the changed tests

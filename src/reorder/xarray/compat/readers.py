@@ -61,7 +61,7 @@ _INFO_ATTRIBUTE = "_reorder_object_info"
 """Of the file manager of a remote NetCDF file, and of its arrays, because a copy of the manager lacks it."""
 _BYTE_RANGE_URL_PATTERN = re.compile(r"(https?://[^#]*)#.*\bbytes\b.*")
 _OPENING_ATTRIBUTE = "_reorder_opening"
-"""Of the array of any backend."""
+"""Of the array of any backend, or of its file manager."""
 _FINGERPRINTED_ENGINES = ("cfgrib.", "rioxarray.")
 """All local inputs of their readers are known."""
 _NETCDF_BACKENDS = ("H5NetCDFArrayWrapper", "NetCDF4ArrayWrapper")
@@ -72,7 +72,6 @@ _SERVER_CELL_LIMITS = CellLimits(1 << 8, 1 << 24)
 PRIVATE_ATTRIBUTES = [
     "xarray.backends:CachingFileManager._args",
     "xarray.backends:CachingFileManager._kwargs",
-    "xarray.backends:CachingFileManager._manager_id",
     "xarray.backends:CachingFileManager._mode",
     "xarray.backends:CachingFileManager._opener",
     "xarray.backends:NetCDF4DataStore._group",
@@ -85,9 +84,6 @@ PRIVATE_ATTRIBUTES = [
 ]
 
 _PICKLING_ERRORS = (TypeError, NotImplementedError, pickle.PicklingError)
-
-_netcdf4_attributes: dict[tuple[Any, ...], dict[str, Any]] = {}
-"""For the remote arrays of the netcdf4 engine, which have slots. The copies of an array have its key."""
 
 opened_variables: ContextVar[Mapping[Any, Any]] = ContextVar("reorder_opened_variables")
 """Those of the dataset that is being opened. Their encodings spare the client from opening the file."""
@@ -290,19 +286,14 @@ def _record_packing(backend: Any) -> None:
         opening.packing = opening.packing or read_packing(backend.get_array())
 
 
-def _get_attributes(backend: Any) -> dict[str, Any]:
-    manager = _find_file(backend)[0]
-    if type(backend).__name__ != "NetCDF4ArrayWrapper" or not hasattr(manager, "_manager_id"):
-        return getattr(backend, "__dict__", {})
-    key = (manager._manager_id, backend.datastore._group, backend.variable_name)
-    return _netcdf4_attributes.setdefault(key, {})
-
-
 def _get_pinned_opening(backend: Any) -> PinnedOpening:
-    if not isinstance(
-        opening := (attributes := _get_attributes(backend)).get(_OPENING_ATTRIBUTE), PinnedOpening
-    ):
-        opening = attributes[_OPENING_ATTRIBUTE] = PinnedOpening()
+    name, holder = _OPENING_ATTRIBUTE, backend
+    if not hasattr(backend, "__dict__"):  # The array of the netcdf4 engine has slots.
+        group = getattr(getattr(backend, "datastore", None), "_group", "")
+        name, holder = f"{name} {group}/{getattr(backend, 'variable_name', '')}", _find_file(backend)[0]
+    attributes = getattr(holder, "__dict__", {})
+    if not isinstance(opening := attributes.get(name), PinnedOpening):
+        opening = attributes[name] = PinnedOpening()
     return opening
 
 
@@ -330,11 +321,11 @@ def record_object_info(backend: Any) -> None:
             if _INFO_ATTRIBUTE not in vars(manager):
                 vars(manager)[_INFO_ATTRIBUTE] = None  # A failed request is not repeated for each variable.
                 vars(manager)[_INFO_ATTRIBUTE] = _read_object_info(opened, *location)
-            _get_attributes(backend).setdefault(_INFO_ATTRIBUTE, vars(manager)[_INFO_ATTRIBUTE])
+            vars(backend).setdefault(_INFO_ATTRIBUTE, vars(manager)[_INFO_ATTRIBUTE])
 
 
 def get_object_info(backend: Any) -> ObjectInfo | HttpFileInfo | None:
-    return _get_attributes(backend).get(_INFO_ATTRIBUTE)
+    return getattr(backend, _INFO_ATTRIBUTE, None)
 
 
 def check_object_version(backend: Any) -> str | None:
