@@ -235,7 +235,28 @@ def test_masked_operand_of_a_large_array_is_refused(client, monkeypatch):
     assert type(array - mask_values(abs(VALUES))) is ro.Array
 
 
-@pytest.mark.parametrize("function", [operator.sub, operator.lt, operator.truediv])
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="a masked result is computed in the client")
+def test_large_array_accepts_a_mask_over_nan(client, monkeypatch):
+    monkeypatch.setattr(client, "max_gather_bytes", 100)
+    assert np.nanmean(ro.ones((100, 2)) - np.ma.masked_invalid([0, np.nan])) == 1
+
+
+@pytest.mark.filterwarnings("ignore:divide by zero")
+@pytest.mark.parametrize(
+    "function",
+    [
+        operator.sub,
+        operator.lt,
+        operator.truediv,
+        np.subtract,
+        np.greater,
+        lambda data, masked: np.fmax(masked, data),
+        lambda data, masked: data.clip(masked, 300),
+        lambda data, masked: data.variable.clip(masked, 300),
+        lambda data, masked: data / (masked - masked.max()),
+        lambda data, masked: np.divide(data, masked - masked.max()),
+    ],
+)
 @pytest.mark.parametrize("dtype", ["f4", "i2"])
 def test_xarray_with_a_masked_operand_stays_distributed(client, function, dtype):
     data, masked = (
@@ -245,7 +266,7 @@ def test_xarray_with_a_masked_operand_stays_distributed(client, function, dtype)
     actual, expected = function(data.chunk(1), masked), function(data, masked)
     assert type(actual.data) is ro.Array
     assert actual.dtype == expected.dtype
-    assert actual.to_series().equals(expected.to_series())
+    assert xr.DataArray(actual).to_series().equals(xr.DataArray(expected).to_series())
 
 
 @pytest.mark.parametrize("dtype", ["f4", "f8", "i2", "i8", "M8[s]", "m8[ns]", "U1"])
