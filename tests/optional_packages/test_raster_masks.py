@@ -1,15 +1,18 @@
 """GDAL ignores a failed request for the mask file of a remote raster."""
 
+import os
+import time
 import warnings
 import zipfile
-from contextlib import ExitStack, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
 
 import numpy as np
 import pytest
 import xarray as xr
 
 import reorder as ro
-from reorder.files import raster_masks
+from reorder.files import raster_masks, remote_rasters
 from tests.integration.test_http_versions import SERVER_PROGRAM, start_server
 
 rasterio = pytest.importorskip("rasterio")
@@ -348,3 +351,94 @@ def test_selections_in_the_client_match_a_local_raster(tmp_path, server_url):
             (slice(1), slice(0)),
         ]:
             xr.testing.assert_equal(remote[key].load(), local[key].load())
+
+
+REFUSAL_INJECTION = """
+    if path.suffix == ".msk" and Path("expiring").exists():
+        Path("expired").touch()
+    if Path("expired").exists() or Path(f"{path}.denied").exists():
+        return Response(status=STATUS)
+    if not path.is_file():"""
+
+
+@pytest.mark.parametrize(
+    ("form", "fault_name", "status", "absence_status"),
+    [
+        *[(form, "a.tif.msk.denied", 403, 404) for form in ("tiff", "opener", "vrt")],
+        ("tiff", "expiring", 400, 404),
+        ("tiff", "expiring", 403, 403),
+    ],
+)
+def test_refused_mask_request_unmasks_no_value(tmp_path, form, fault_name, status, absence_status):
+    """With expiring, the credentials expire between the requests for the raster and for its mask."""
+    program = SERVER_PROGRAM.replace("\n    if not path.is_file():", REFUSAL_INJECTION)
+    program = program.replace("STATUS", str(status)).replace("status=404", f"status={absence_status}")
+    with start_server(program, tmp_path) as url:
+        name = create_raster(tmp_path, url, "vrt" if form == "vrt" else "tiff")
+        options = {"opener": pytest.importorskip("fsspec").filesystem("http")} if form == "opener" else {}
+        (tmp_path / fault_name).touch()
+        with (
+            pytest.raises(OSError, match="cannot verify the mask"),
+            rioxarray.open_rasterio(f"{url}/a.tif" if options else name, masked=True, **options) as opened,
+        ):
+            opened.chunk()[0, :8].count().item()
+
+
+@pytest.mark.parametrize("chunks", [None, {"y": SIZE // 2}])
+def test_rewrite_of_equal_size_between_two_first_reads_is_detected(tmp_path, server_url, chunks):
+    with open_masked(create_raster(tmp_path, server_url, "tiff"), chunks) as opened:
+        assert opened[0, :8].max().item() == 1
+        write_masked_raster(tmp_path / "a.tif", 2)
+        os.utime(tmp_path / "a.tif", (time.time() + 2,) * 2)  # Last-Modified has whole seconds.
+        with pytest.raises(ro.SourceChangedError):
+            opened[0, -8:].max().item()
+
+
+@pytest.mark.parametrize(
+    "is_opened_during_read",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="GDAL opens a VRT's sources"),
+        ),
+    ],
+)
+def test_verification_uses_no_dataset_of_another_thread(
+    tmp_path, server_url, monkeypatch, is_opened_during_read
+):
+    """GDAL's datasets are not thread-safe, and that thread could close its dataset."""
+
+    def read_other_raster():
+        if is_opened_during_read:
+            stack.enter_context(closing(rasterio.open(other_name)))
+        else:
+            other_vrt.read(1)
+
+    def read_concurrently(*args):
+        pool.submit(read_other_raster).result()
+        return read_dataset(*args)
+
+    def record_name(handle, name):
+        names.append(name)
+        return raster_masks.read_mask_state(handle, name)
+
+    names, read_dataset = [], remote_rasters.RemoteRaster._read_dataset
+    other_name = f"/vsicurl/{server_url}/b.tif"
+    write_masked_raster(tmp_path / "b.tif")
+    with ExitStack() as stack, ThreadPoolExecutor(1) as pool:
+        opened = stack.enter_context(open_masked(create_raster(tmp_path, server_url, "vrt"), None))
+        other_vrt = stack.enter_context(rasterio.open(write_vrt(tmp_path / "b.vrt", other_name)))
+        monkeypatch.setattr(remote_rasters.RemoteRaster, "_read_dataset", read_concurrently)
+        monkeypatch.setattr(remote_rasters, "read_mask_state", record_name)
+        assert_mask_survives_fault(opened, tmp_path / "a.tif.msk.outage")
+    assert other_name not in names
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a source with the suffix .tif is not examined")
+def test_mask_below_a_remote_vrt_with_the_suffix_of_a_tiff_is_verified(tmp_path, server_url):
+    write_masked_raster(tmp_path / "a.tif")
+    write_vrt(tmp_path / "inner.tif", f"/vsicurl/{server_url}/a.tif")
+    path = write_vrt(tmp_path / "a.vrt", f"/vsicurl/{server_url}/inner.tif", uses_mask=False)
+    with open_masked(path, CHUNKS) as opened:
+        assert_mask_survives_fault(opened, tmp_path / "a.tif.msk.outage")

@@ -3,8 +3,11 @@
 import ctypes
 import os
 import re
-from collections.abc import Iterator, Mapping, Sequence
-from contextlib import suppress
+import threading
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from functools import partial
 from itertools import chain, repeat, tee
 from operator import attrgetter
 from typing import Any, NamedTuple
@@ -19,14 +22,18 @@ from reorder.primitives.public_pickles import remove_credentials
 OPENER_PATTERN = re.compile(r"^/vsiriopener[^/]*/")
 """The prefix of the name of a dataset that rasterio reads through opener=."""
 STREAMING_PATTERN = re.compile(r"^(/vsi\w+)_streaming")
-_ABSENT_STATUSES = (400, 403, 404, 410)
-"""A bucket answers 403 for an absent key unless the reader may list it."""
-_ABSENT_VSI_ERRORS = (0, 6, 8)
-"""None, as when a listing lacks the file, VSIE_AccessDenied and VSIE_ObjectNotFound."""
+_ABSENT_STATUSES = (404, 410)
+_REFUSED_STATUSES = (400, 403)
+_ABSENT_VSI_ERRORS = (0, 8)
+"""None, as when a listing lacks the file, and VSIE_ObjectNotFound."""
+_VSI_ACCESS_DENIED = 6
 _NO_SIDECAR_PATTERN = re.compile(r"/vsicurl(_streaming)?/.*\?|/vsicurl\?|^/vsisubfile/")
 _TIFF_SIGNATURES = (b"II*\0", b"MM\0*", b"II+\0", b"MM\0+")
 _DERIVED_MASK_FLAGS = 1 | 4 | 8
 """GMF_ALL_VALID, GMF_ALPHA and GMF_NODATA, which GDAL uses only if it has found no stored mask."""
+
+_started_openings, _finished_openings = Counter[int](), Counter[int]()
+"""By thread, the number of its calls of rasterio.open."""
 
 
 class MaskState(NamedTuple):
@@ -66,12 +73,11 @@ class MaskState(NamedTuple):
             return b""
         try:
             if OPENER_PATTERN.match(self.name):
-                return _read_opener_file(opener, OPENER_PATTERN.sub("", self.name) + suffix, byte_count)
-            return (
-                b""
-                if _NO_SIDECAR_PATTERN.search(self.name)
-                else _read_vsi_file(self.name + suffix, byte_count)
-            )
+                name = OPENER_PATTERN.sub("", self.name)
+                return _read_optional_file(partial(_read_opener_file, opener), name, suffix, byte_count)
+            if _NO_SIDECAR_PATTERN.search(self.name):
+                return b""
+            return _read_optional_file(_read_vsi_file, self.name, suffix, byte_count)
         except Exception as error:
             raise self._make_error(suffix, remove_credentials(str(error.__cause__ or error))) from None
 
@@ -83,7 +89,28 @@ class MaskState(NamedTuple):
         )
 
 
-def _read_opener_file(opener: Any, path: str, byte_count: int) -> bytes:
+def _read_optional_file(
+    read_file: Callable[[str, int], bytes | None], name: str, suffix: str, byte_count: int
+) -> bytes:
+    """Return no bytes if name + suffix is absent. read_file then returns None, or raises PermissionError.
+
+    A bucket refuses the request for an absent key unless the reader may list it. A refusal therefore means
+    absent if it recurs after a successful request for the raster, and if an absent file is refused too.
+    """
+    with suppress(PermissionError):
+        return read_file(name + suffix, byte_count) or b""
+    if read_file(name, 0) is None:
+        raise OSError("the raster is absent")
+    with suppress(PermissionError):
+        return read_file(name + suffix, byte_count) or b""
+    try:
+        read_file(f"{name}.absent{suffix}", 0)
+    except PermissionError:
+        return b""
+    raise OSError("access is denied")
+
+
+def _read_opener_file(opener: Any, path: str, byte_count: int) -> bytes | None:
     open_file = opener if callable(opener) else opener.open
     try:
         try:
@@ -98,18 +125,20 @@ def _read_opener_file(opener: Any, path: str, byte_count: int) -> bytes:
         status = getattr(cause, "status", None) or getattr(
             getattr(cause, "response", None), "status_code", None
         )
-        absence_types = (FileNotFoundError, KeyError, PermissionError)
+        if status in _REFUSED_STATUSES:
+            raise PermissionError(f"HTTP status {status}") from None
+        absence_types = (FileNotFoundError, KeyError)
         is_network_error = isinstance(cause, OSError) and not isinstance(cause, absence_types)
         if (
             status in _ABSENT_STATUSES
             if status
             else isinstance(error, absence_types) and not is_network_error
         ):
-            return b""
+            return None
         raise
 
 
-def _read_vsi_file(name: str, byte_count: int) -> bytes:
+def _read_vsi_file(name: str, byte_count: int) -> bytes | None:
     """A streaming handle reports no status, so a range handle requests that."""
     gdal, path = load_gdal(), STREAMING_PATTERN.sub(r"\1", name).encode()
     gdal.VSICurlPartialClearCache(path)  # It holds failed requests too.
@@ -117,8 +146,10 @@ def _read_vsi_file(name: str, byte_count: int) -> bytes:
     if not (handle := gdal.VSIFOpenExL(path, b"rb", 1)):
         message = gdal.VSIGetLastErrorMsg().decode(errors="replace")
         status = int(match[1]) if (match := re.match(r"HTTP response code: (\d+)", message)) else None
+        if status in _REFUSED_STATUSES or gdal.VSIGetLastErrorNo() == _VSI_ACCESS_DENIED:
+            raise PermissionError(message)
         if status in _ABSENT_STATUSES or gdal.VSIGetLastErrorNo() in _ABSENT_VSI_ERRORS:
-            return b""
+            return None
         raise OSError(message)
     try:
         gdal.VSIFSeekL(handle, 0, 2)
@@ -136,14 +167,34 @@ def _read_vsi_file(name: str, byte_count: int) -> bytes:
     return buffer.raw
 
 
-def check_opened_mask(dataset: Any, opener: Any) -> None:
-    """Raise OSError unless a dataset of rasterio has loaded the sidecar files that its server has."""
-    has_stored_mask = any(name.lower().endswith(".msk") for name in dataset.files) or any(
+def get_mask_state(dataset: Any, name: str) -> MaskState:
+    """dataset is of rasterio."""
+    has_stored_mask = any(path.lower().endswith(".msk") for path in dataset.files) or any(
         not sum(flags) & _DERIVED_MASK_FLAGS for flags in dataset.mask_flag_enums
     )
-    state = MaskState(dataset.files[0], dataset.driver, has_stored_mask, dataset.nodatavals)
+    return MaskState(name, dataset.driver, has_stored_mask, dataset.nodatavals)
+
+
+def check_opened_mask(dataset: Any, opener: Any) -> None:
+    """Raise OSError unless a dataset of rasterio has loaded the sidecar files that its server has."""
+    state = get_mask_state(dataset, dataset.files[0])
     state.check_mask_file(opener)
     state.check_nodata_file(opener)
+
+
+@contextmanager
+def count_opening() -> Iterator[None]:
+    _started_openings[threading.get_ident()] += 1
+    try:
+        yield
+    finally:
+        _finished_openings[threading.get_ident()] += 1
+
+
+def watch_openings() -> Callable[[], bool]:
+    """Return a function that tells whether another thread has been inside count_opening since this call."""
+    finished = Counter(dict(_finished_openings))
+    return lambda: bool((Counter(dict(_started_openings)) - finished).keys() - {threading.get_ident()})
 
 
 def list_open_datasets() -> dict[int, str]:

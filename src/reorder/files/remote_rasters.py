@@ -5,7 +5,7 @@ import posixpath
 import re
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from functools import cache
 from importlib import import_module
 from typing import Any, NamedTuple
@@ -18,10 +18,14 @@ from reorder.files.gdal_options import consume_string_list, get_gdal_option, loa
 from reorder.files.raster_masks import (
     OPENER_PATTERN,
     STREAMING_PATTERN,
+    MaskState,
+    get_mask_state,
     iterate_new_datasets,
     list_open_datasets,
     read_mask_state,
+    watch_openings,
 )
+from reorder.files.remote_netcdf import HttpFileInfo, make_http_info
 from reorder.primitives.public_pickles import remove_credentials
 
 Slices = tuple[slice, ...]
@@ -86,6 +90,11 @@ def _get_tag(headers: Headers) -> str:
 
 def _get_size(headers: Headers) -> str:
     return headers.get("content-range", headers.get("content-length", "")).rpartition("/")[2]
+
+
+def _get_http_fields(headers: Headers) -> dict[str, str]:
+    """Return the version headers under the names that fsspec gives them."""
+    return {name: headers[name.lower()] for name in ("ETag", "Last-Modified") if name.lower() in headers}
 
 
 def _get_validator(headers: Mapping[str, Headers]) -> object:
@@ -168,12 +177,14 @@ class RemoteRaster(NamedTuple):
     has_sources: bool = False
     layout: str = ""
     """Empty if is_versioned."""
+    http_infos: tuple[HttpFileInfo, ...] = ()
+    """For each key of versions, or empty if is_versioned."""
 
     def read_window(
         self, token: bytes, manager: Any, read: Callable[[Slices], NDArray[Any]], slices: Slices
     ) -> NDArray[Any]:
         """Return read(slices), which reads the dataset of manager. token identifies the opening."""
-        validator = object() if self.has_sources else None if self.is_versioned else self._check_sizes()
+        validator = object() if self.has_sources else None if self.is_versioned else self._check_headers()
         if token not in _cache_validators or _cache_validators[token] != validator:
             self._drop_cache(manager)
             _cache_validators[token] = validator
@@ -211,11 +222,15 @@ class RemoteRaster(NamedTuple):
     ) -> NDArray[Any]:
         """Verify each source that the read has opened. Halve a read whose sources overflow GDAL's pool."""
         manager.close()
-        earlier_datasets = list_open_datasets()
+        has_concurrent_opening, earlier_datasets = watch_openings(), list_open_datasets()
         try:
             values = self._read_dataset(manager, read, slices)
             opened = list(iterate_new_datasets(earlier_datasets))
-            states = [read_mask_state(handle, name) for handle, name in opened if _has_own_requests(name)]
+            sources = {handle: name for handle, name in opened if _has_own_requests(name)}
+            if has_concurrent_opening():  # A handle may belong to that thread, which can close it.
+                states = list(self._reopen_sources(set(sources.values())))
+            else:
+                states = [read_mask_state(handle, name) for handle, name in sources.items()]
         finally:
             manager.close()  # A streaming source occupies a worker of its server.
         # One of them is the dataset of manager.
@@ -230,10 +245,23 @@ class RemoteRaster(NamedTuple):
                 state.check_nodata_file(get_opener(manager))
         return values
 
-    def _check_sizes(self) -> object:
+    def _reopen_sources(self, names: Iterable[str]) -> Iterator[MaskState]:
+        """GDAL caches a failed request for a sidecar file, so these datasets lack what the read lacked."""
+        for name in names:
+            try:
+                with closing(open_source(name)) as source:
+                    yield get_mask_state(source, name)
+            except OSError:
+                if find_remote_file(name) in self.paths:  # Any other may need another thread's credentials.
+                    raise
+
+    def _check_headers(self) -> object:
         """Return the validator. The mirrors behind one URL have their own ETags, but equal sizes."""
         for path, fields in (headers := _request_headers(self.url, self.versions)).items():
             if self.versions[path] and _get_size(fields) not in ("", self.versions[path]):
+                raise _make_change_error(path)
+        for path, info in zip(self.versions, self.http_infos, strict=False):
+            if info.is_rewritten(_get_http_fields(headers[path])):
                 raise _make_change_error(path)
         return _get_validator(headers)
 
@@ -329,4 +357,7 @@ def identify_remote_raster(dataset: Any, names: Collection[str], token: bytes) -
         is_versioned=is_versioned,
         has_sources=has_sources,
         layout="" if is_versioned else _describe_layout(dataset),
+        http_infos=()
+        if is_versioned
+        else tuple(map(make_http_info, map(_get_http_fields, headers.values()))),
     )

@@ -8,6 +8,7 @@ from typing import Any
 
 from reorder.files.gdal_options import resolve_virtual_path
 from reorder.files.posix.staging import wait_for_publications
+from reorder.files.raster_masks import count_opening
 from reorder.files.remote_rasters import clear_cache, find_remote_file
 from reorder.files.sessions import WriteBarrier
 from reorder.xarray.compat.patching import Original, Patch
@@ -22,6 +23,7 @@ def _is_in_open_rasterio() -> bool:
     return ("rioxarray._io", "open_rasterio") in names
 
 
+@count_opening()
 def open_raster(original: Original, fp: Any, mode: Any = "r", *args: Any, **options: Any) -> Any:
     """rioxarray's to_raster truncates its target before it reads the array that it writes."""
     path: str | None = None
