@@ -21,7 +21,7 @@ the snapshot is the set of bindings with `is_durable`, so the catalogs of all re
 | `persist()` and file writers | Commit without that error | A large temporary could not be persisted at all |
 | A restart loses a newer array | Its use raises, and the snapshot stays until `recover_arrays()` has returned it | A rollback to the snapshot: the driver cannot tell a lost block from an absent holder, so it would destroy committed data that may return |
 | The program drops the lost array first | The pin is a binding of its own, so the snapshot also outlasts that drop and that client | Without it, `except DataLostError: x = None` frees the only intact value |
-| A later client | Keeps the inherited names durable. It takes over the snapshot at its first launch with a recovered array alive | A state of the cluster: one durable published name would make all later clients write every commit and leak their arrays. Taking over in `recover_arrays()`: a program that begins by freeing old arrays would leave its own, for ever |
+| A later client | Keeps the inherited names durable, and [its own arrays](../measurements/review-of-durability.md) once it changes such a name. It takes over the snapshot at its first launch or read with a recovered array alive | A state of the cluster: one durable published name would make all later clients write every commit and leak their arrays. Taking over in `recover_arrays()`: a program that begins by freeing old arrays would leave its own, for ever |
 | The exit | Ignores the drops since the last call, and the background timer does not send them | Any order of release is ambiguous, because the return from `main()` looks like `del` |
 | `close()` after a reported error | Raises only for a value that was written since | `with` would raise a second time in each program that has handled the error, and in each later client |
 

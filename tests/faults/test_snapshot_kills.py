@@ -101,7 +101,7 @@ def inject_fault(cluster, generator):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("seed", range(int(os.environ.get("REORDER_SNAPSHOT_SEED_COUNT", "1"))))
+@pytest.mark.parametrize("seed", range(int(os.environ.get("REORDER_SNAPSHOT_SEED_COUNT", "2"))))
 def test_restart_returns_one_commit_from_the_last_successful_sync_on(tmp_path, seed):
     generator = random.Random(seed)
     statements = list(generate_statements(generator, 400))
