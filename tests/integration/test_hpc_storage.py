@@ -2,9 +2,11 @@
 
 import errno
 import os
+import signal
 import subprocess
 import sys
 import threading
+from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
@@ -12,7 +14,9 @@ import pytest
 
 import reorder as ro
 from reorder.deploy import leases
+from reorder.deploy.launcher import Launcher
 from reorder.deploy.resources import divide_resources
+from tests.support import wait_until
 
 SMALL = {"nodes": 2, "executors_per_node": 1, "memory_limit": "128MiB"}
 SITE_CUSTOMIZATION = """
@@ -41,7 +45,7 @@ def test_data_directory_without_locks_is_exclusive_and_resumes(tmp_path, monkeyp
     disable_locks(monkeypatch, tmp_path / "site", error_number)
     directory = tmp_path / "data"
     with ro.LocalCluster(data_directory=directory, **SMALL) as cluster, ro.connect(cluster) as client:
-        assert (directory / leases.LEASE_FILE_NAME).exists()
+        assert len(list(directory.glob(leases.LEASE_PATTERN))) == 1
         client.publish("x", ro.arange(1000, chunks=100) * 2)
         with pytest.raises(ro.ClusterError, match=f"in use by process {cluster.launcher.pid}"):
             ro.LocalCluster(data_directory=directory, **SMALL)
@@ -66,14 +70,53 @@ def test_temporary_directory_without_locks_is_removed_only_when_abandoned(tmp_pa
 
 def test_lease_of_another_host_is_taken_only_after_it_expires(tmp_path, monkeypatch):
     monkeypatch.setattr(leases, "LEASE_SECONDS", 1.0)
-    path = tmp_path / leases.LEASE_FILE_NAME
+    path = tmp_path / "process-1.lease"
     path.write_text("process 7 on other\nother-boot 7 100\n")
     threading.Timer(0.1, os.utime, [path, (1, 1)]).start()
     with pytest.raises(ro.ClusterError, match="in use by process 7 on other"):
         leases.DirectoryLease().acquire(tmp_path)
     leases.DirectoryLease().acquire(tmp_path)
-    assert path.read_text() == leases.make_owner_record()
+    assert [item.read_text() for item in tmp_path.iterdir()] == [leases.make_owner_record()]
 
 
-def test_directory_in_ram_counts_as_memory():
-    assert divide_resources(1, "/dev/shm/missing/data", 1, "64MiB", None).disk_limit == 32 << 20
+def test_expired_lease_goes_to_one_of_two_processes(tmp_path, monkeypatch):
+    (tmp_path / "process-1.lease").write_text("process 7 on other\nother-boot 7 100\n")
+    wait_for_expiry = leases._wait_for_expiry
+
+    def let_another_process_acquire(path):
+        monkeypatch.setattr(leases, "_wait_for_expiry", wait_for_expiry)
+        leases.DirectoryLease().acquire(tmp_path)
+
+    monkeypatch.setattr(leases, "LEASE_SECONDS", 0.0)
+    monkeypatch.setattr(leases, "_wait_for_expiry", let_another_process_acquire)
+    with pytest.raises(ro.ClusterError, match="in use by"):
+        leases.DirectoryLease().acquire(tmp_path)
+
+
+def test_owner_that_has_lost_its_lease_kills_its_servers(tmp_path, monkeypatch):
+    disable_locks(monkeypatch, tmp_path / "site", 524)
+    with ro.LocalCluster(data_directory=tmp_path / "data", **SMALL) as cluster:
+        (path,) = (tmp_path / "data").glob(leases.LEASE_PATTERN)
+        path.rename(new_path := path.with_name("process-1.lease"))
+        wait_until(lambda: cluster.launcher.get_exit_codes().keys() == cluster.launcher.get_server_names())
+        assert set(cluster.launcher.get_exit_codes().values()) == {-signal.SIGKILL}
+    assert new_path.exists()
+
+
+@pytest.mark.parametrize("owner_has_locks", [True, False])
+def test_directory_is_exclusive_if_only_one_host_has_locks(tmp_path, monkeypatch, owner_has_locks):
+    with ExitStack() as stack, monkeypatch.context() as patch:
+        if not owner_has_locks:
+            disable_locks(patch, tmp_path / "site", 524)
+        stack.enter_context(Launcher(tmp_path / "data"))
+        patch.undo()
+        if owner_has_locks:
+            disable_locks(patch, tmp_path / "site", 524)
+        with pytest.raises(ro.ClusterError, match="in use by"):
+            stack.enter_context(Launcher(tmp_path / "data"))
+
+
+@pytest.mark.parametrize(("is_batch_job", "expected_limit"), [(True, 1 << 20), (False, 40 << 20)])
+def test_directory_in_ram_counts_as_memory_of_a_batch_job(is_batch_job, expected_limit):
+    resources = divide_resources(1, "/dev/shm/missing/data", 1, "2MiB", None, is_batch_job)
+    assert resources.disk_limit == expected_limit

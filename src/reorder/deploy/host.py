@@ -41,6 +41,7 @@ def start_nodes(
         options.executors_per_node,
         options.memory_limit,
         options.disk_limit,
+        is_batch_job=bool(options.job_id),
     )
     host = options.host_label or socket.gethostname()
     advertised_host = options.advertised_host or find_advertised_host(connection.coordinators)
@@ -52,7 +53,8 @@ def start_nodes(
             directory,
             **dataclasses.asdict(resources),
             host=host,
-            memory_domain=get_memory_domain(host),
+            # A task that maps another node's memory restarts in each epoch, which any other job can start.
+            memory_domain=get_memory_domain(host) + options.job_id,
             bind_host=options.bind_host or get_bind_host(advertised_host),
             advertised_host=advertised_host,
             port=options.first_port + index if options.first_port else 0,

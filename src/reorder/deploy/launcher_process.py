@@ -52,10 +52,13 @@ class LauncherService(Supervisor):
 
     def lock_directory(self, directory: Path) -> None:
         self._private_descriptors.append(lock_directory(directory, self.lease))
+        with suppress(OSError):  # A full disk must not prevent a start.
+            self.lease.acquire(directory, has_lock=True)
 
     def reap_processes(self) -> dict[str, int]:
         """Every loop of the launcher calls this, also the wait for nodes that save their blocks."""
-        self.lease.renew()
+        if not self.lease.renew():  # An orderly stop would write to the directory of the new owner.
+            self.signal_processes(list(self._pids), signal.SIGKILL)
         return super().reap_processes()
 
     def reserve_port(self, host: str, port: int) -> int:

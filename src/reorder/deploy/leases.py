@@ -1,9 +1,13 @@
 """Ownership of a data directory on a file system that has no locks.
 
-An owner on this host is identified by its process. One on another host renews the time of a lease file.
+An owner on this host is identified by its process. One on another host renews the time of its lease file.
+No name of a lease file is used twice, so the removal of an expired lease cannot hit a newer one.
 """
 
+import errno
 import os
+import random
+import secrets
 import socket
 import time
 from contextlib import suppress
@@ -15,7 +19,8 @@ from reorder.durability import LOCK_FILE_NAME
 from reorder.errors import ClusterError
 from reorder.linux import read_boot_id
 
-LEASE_FILE_NAME = "process.lease"
+LEASE_PATTERN = "process-*.lease"
+_LOCK_HOLDER_PREFIX = "locked-"
 RENEWAL_SECONDS = 1.0
 LEASE_SECONDS = 30.0
 
@@ -32,7 +37,8 @@ def has_running_owner(directory: Path) -> bool:
         is_running = _is_owner_running((directory / LOCK_FILE_NAME).read_text())
         if is_running is not None:
             return is_running
-        return time.time() - (directory / LEASE_FILE_NAME).stat().st_mtime < LEASE_SECONDS
+        paths = directory.glob(LEASE_PATTERN)
+        return any(time.time() - path.stat().st_mtime < LEASE_SECONDS for path in paths)
     return False
 
 
@@ -42,27 +48,40 @@ class DirectoryLease:
     def __init__(self) -> None:
         self._path: Path | None = None
         self._renewal_time = 0.0
+        self._has_lock = False
 
-    def acquire(self, directory: Path) -> None:
-        """Raise ClusterError if the owner runs. One on another host has LEASE_SECONDS to prove that."""
-        path = directory / LEASE_FILE_NAME
+    def acquire(self, directory: Path, has_lock: bool = False) -> None:
+        """Raise ClusterError if the owner runs. One on another host has LEASE_SECONDS to prove that.
+
+        A process that has the lock needs a lease too, because a file system may lack locks on some hosts.
+        """
+        prefix = _LOCK_HOLDER_PREFIX if has_lock else ""
         while self._path is None:
-            try:
-                descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
-            except FileExistsError:
+            for path in directory.glob(LEASE_PATTERN):
                 with suppress(FileNotFoundError):
-                    _wait_for_expiry(path)
+                    if not (has_lock and _LOCK_HOLDER_PREFIX in path.name):
+                        _wait_for_expiry(path)
                     path.unlink()
+            path = directory / LEASE_PATTERN.replace("*", prefix + secrets.token_hex(8))
+            with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "w") as file:
+                file.write(make_owner_record())
+            # Of two processes that get here, at least one sees the other's file.
+            if list(directory.glob(LEASE_PATTERN)) == [path]:
+                self._path, self._has_lock = path, has_lock
             else:
-                with open(descriptor, "w") as file:
-                    file.write(make_owner_record())
-                self._path = path
+                path.unlink(missing_ok=True)
+                time.sleep(random.uniform(0, RENEWAL_SECONDS / 4))
 
-    def renew(self) -> None:
+    def renew(self) -> bool:
+        """Return False if another process has taken the directory, as after a long pause of this one."""
         if self._path is not None and time.monotonic() >= self._renewal_time:
-            self._renewal_time = time.monotonic() + RENEWAL_SECONDS
-            with suppress(OSError):
+            try:
                 os.utime(self._path)
+            except OSError as error:
+                if error.errno in (errno.ENOENT, errno.ESTALE) and not self._has_lock:
+                    return False
+            self._renewal_time = time.monotonic() + RENEWAL_SECONDS
+        return True
 
     def release(self) -> None:
         if self._path is not None:
@@ -78,7 +97,7 @@ def _wait_for_expiry(path: Path) -> None:
     while is_running is None and time.monotonic() < deadline:
         time.sleep(RENEWAL_SECONDS / 4)
         record, renewal_time = _read_lease(path)
-        is_running = renewal_time != initial_time or None
+        is_running = renewal_time != initial_time or _is_owner_running(record)
     if is_running:
         owner = record.partition("\n")[0] or "another process"
         raise ClusterError(f"data_directory={path.parent} is in use by {owner}")

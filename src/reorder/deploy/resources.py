@@ -53,6 +53,7 @@ def divide_resources(
     executor_count: int | None,
     memory_limit: int | str | None,
     disk_limit: int | str | None,
+    is_batch_job: bool = False,
 ) -> NodeResources:
     """Validate the given limits, and replace each None with an equal share of this host."""
     if executor_count is None:
@@ -62,7 +63,8 @@ def divide_resources(
     memory_bytes = parse_size(memory_limit, "memory_limit")
     if disk_limit is None:
         disk_share = int(_get_usable_disk(data_directory) * DISK_FRACTION) // node_count
-        is_diskless = is_memory_backed(Path(data_directory or get_temporary_root()).expanduser())
+        directory = Path(data_directory or get_temporary_root()).expanduser()
+        is_diskless = is_batch_job and is_memory_backed(directory)
         ratio = DISKLESS_DISK_TO_MEMORY_RATIO if is_diskless else DISK_TO_MEMORY_RATIO
         disk_limit = max(MIN_LIMIT_BYTES, min(int(ratio * memory_bytes), disk_share))
     return NodeResources(
