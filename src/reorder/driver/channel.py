@@ -65,9 +65,9 @@ class Channel:
     def cancel_request(self, request: SyncRequest) -> None:
         self.post(partial(self._core.cancel_request, request))
 
-    def cancel_launches(self) -> None:
+    def cancel_launches(self, cause: ClusterError | None = None) -> None:
         """Make the oldest unfinished launch fail with LaunchCancelledError, if there is one."""
-        self.post(self._core.cancel_launches)
+        self.post(partial(self._core.cancel_launches, cause))
 
     def withdraw_cancellation(self) -> None:
         self.post(self._core.withdraw_cancellation)

@@ -19,7 +19,7 @@ from reorder.driver.core.leased_results import LeasedResultReader
 from reorder.driver.core.limits import Limits, compute_limits
 from reorder.driver.core.observation import ObservationTracker
 from reorder.driver.core.reads import BlockReader
-from reorder.driver.core.recovery_policy import RecoveryPolicy
+from reorder.driver.core.recovery_policy import RecoveryPolicy, is_drain_step
 from reorder.driver.core.replay import ReplayController
 from reorder.driver.core.request_queue import RequestQueue
 from reorder.driver.core.requests import SyncLevel, SyncRequest
@@ -142,14 +142,14 @@ class DriverCore:
             # A rollback to the last cut also undoes older drops, which the front end has to learn.
             self.failure.entry = None
 
-    def cancel_launches(self) -> None:
+    def cancel_launches(self, cause: ClusterError | None = None) -> None:
         """Squash from the oldest launch that has not yet completed for the first time, if there is one."""
         self._advance_pipeline()
         entries = self.window.get_entries()
         oldest = next((entry for entry in entries if entry.origin and entry.retired_digest is None), None)
         if oldest is not None and self.failure is None:
             self.window.undo_chain_of(oldest)
-            oldest.abort_cause = LaunchCancelledError("cancelled")
+            oldest.abort_cause = cause or LaunchCancelledError("cancelled")
 
     def withdraw_cancellation(self) -> None:
         """Undo cancel_launches, unless it has already led to a failure."""
@@ -212,7 +212,8 @@ class DriverCore:
         # A driver that attaches again has missed the epoch that detached it. Its pause is no failed link.
         is_consecutive = self.view is not None and view.epoch == self.view.epoch + 1
         has_same_members = self.view is not None and set(self.view.members) == set(view.members)
-        is_failure = not is_growth and (is_consecutive or not has_same_members)
+        is_planned = is_growth or (self.view is not None and is_drain_step(self.view, view))
+        is_failure = not is_planned and (is_consecutive or not has_same_members)
         self.view = view
         self.on_event(view)
         if self.is_attached:

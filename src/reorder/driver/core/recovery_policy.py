@@ -1,6 +1,7 @@
 """How long the driver keeps waiting and replaying before it reports a ClusterError."""
 
 from reorder.driver.settings import Settings
+from reorder.protocol.cluster import Member, View
 
 FORCED_CUT_EPOCHS = 4
 """After more failures than this without a commit, whatever retires is committed at once."""
@@ -15,6 +16,18 @@ PREDICTION_LIFETIME = 2.0
 """Seconds that predictions are kept while the real driver launches nothing."""
 MAX_TICK_SECONDS = 0.5
 """A longer gap between ticks means that this process was paused, which does not count toward a timeout."""
+
+
+def is_drain_step(previous_view: View, view: View) -> bool:
+    """Return whether members have handed over all their shards, or have left after that."""
+    previous_members, members = set(previous_view.members), set(view.members)
+    if members == previous_members:
+        return _find_holders(view) < _find_holders(previous_view)
+    return members < previous_members and _find_holders(previous_view) <= members
+
+
+def _find_holders(view: View) -> set[Member]:
+    return {view.members[index] for index in {index for shard in view.shards for index in shard.holders}}
 
 
 class RecoveryPolicy:
