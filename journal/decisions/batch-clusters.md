@@ -36,7 +36,7 @@ It writes the table of jobs beside the connection file, so any client, and the d
 
 ## Replacement
 
-Staggering lifetimes, as Dask users do, would start three epochs per job, and each epoch restarts the running tasks. Instead the
+Staggering lifetimes, as Dask users do, would start three epochs per job, and each can restart running tasks. Instead the
 replacements are submitted early and together, and the old jobs drain in one step. Only when the replacements cannot start, as under a
 limit on running jobs, do half of the jobs leave first.
 

@@ -4,8 +4,9 @@ import atexit
 import importlib
 import logging
 import os
+import threading
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from functools import cached_property, reduce
 from pathlib import Path
 from types import TracebackType
@@ -18,7 +19,12 @@ from reorder.array.core.lowering import make_literal
 from reorder.array.core.reading import evaluate_on_driver
 from reorder.array.core.views import ComponentView, ReshapeView, StridedView, apply_view
 from reorder.dashboard.history import SessionHistory
-from reorder.deploy.batch.client_checks import JobMonitor, check_durable_storage, wait_for_batch_nodes
+from reorder.deploy.batch.client_checks import (
+    JobMonitor,
+    check_durable_storage,
+    is_unscaled_batch_cluster,
+    wait_for_batch_nodes,
+)
 from reorder.deploy.local import LocalCluster
 from reorder.driver.backend import ThreadBackend
 from reorder.driver.frontend import faults, publication
@@ -27,12 +33,13 @@ from reorder.driver.frontend.deferred import DeferredBlock
 from reorder.driver.frontend.faults import Fault
 from reorder.driver.frontend.inventory import ArrayRecord, list_arrays
 from reorder.driver.frontend.process_exit import close_at_exit, is_notebook_kernel
-from reorder.driver.frontend.session import Session, activate_session, get_session
+from reorder.driver.frontend.session import Session, activate_session, defer_session, get_session
 from reorder.driver.frontend.setup_registration import register_setup
 from reorder.driver.frontend.views import decode_views
 from reorder.driver.launch import Register
 from reorder.driver.runahead.controller import RunaheadController
 from reorder.driver.settings import Mode, Settings
+from reorder.errors import ClusterError
 from reorder.files.selections import make_arrays_durable, prepare_publication, publish_values
 from reorder.notebook.cleanup import install_cell_cleanup
 from reorder.notebook.progress import ProgressBar
@@ -97,7 +104,10 @@ class Client:
         self.cluster: LocalCluster | None = None
         """The embedded cluster, if connect was called without an address."""
         self._pid = os.getpid()
-        self._is_reused = False
+        self._settings = settings
+        self._session: Session | None = None
+        self._attach_lock = threading.Lock()
+        self._is_closed = self._is_reused = False
         self._owning_blocks: list[bool] = []
         """For each open `with` block, whether leaving it closes the client."""
         with ExitStack() as resources:
@@ -106,21 +116,11 @@ class Client:
                 address = self.cluster.address
             self.address = os.path.expanduser(address)
             self._connection = read_connection_file(Path(self.address))
-            wait_for_batch_nodes(self.address, self._connection, node_count=None)
-            backend = ThreadBackend(self._connection, settings)
-            resources.callback(backend.close)
-            backend.start_thread()
-            self.session = Session(backend, _create_arrays)
-            resources.callback(self.session.close)
-            job_monitor = JobMonitor(self.address, self._connection, self.session.channel)
-            self.session.waiter.check_cluster = job_monitor.check_jobs
-            self._history = SessionHistory()
-            backend.post_call(self._history.attach_to_core, backend.core)
-            activate_session(self.session)
-            if settings.runahead:
-                self.session.runahead = RunaheadController(self.session)
-            self._apply_settings(settings)
-            resources.callback(install_cell_cleanup(self.session))
+            self._resources = resources
+            if is_unscaled_batch_cluster(self.address):
+                resources.enter_context(defer_session(lambda: self.session))
+            else:
+                self._attach()
             # Imported here because nodes and executors import this module, and do not need xarray.
             importlib.import_module("reorder.xarray.arguments")
             resources.callback(importlib.import_module("reorder.xarray").configure_xarray())
@@ -128,13 +128,42 @@ class Client:
             resources.callback(_open_clients.remove, self)
             self._resources = resources.pop_all()
         atexit.register(self._close_at_exit)
-        if orphan_count := len(self.session.registers.orphans):
+
+    @property
+    def session(self) -> Session:
+        """The client of a batch cluster without jobs attaches on first use, so that scale can follow it."""
+        if self._session is None and self._is_closed:
+            raise ClusterError("the client is closed")
+        with self._attach_lock if self._session is None else nullcontext():
+            return self._session or self._attach()
+
+    def _attach(self) -> Session:
+        wait_for_batch_nodes(self.address, self._connection, node_count=None)
+        with ExitStack() as resources:
+            backend = ThreadBackend(self._connection, self._settings)
+            resources.callback(backend.close)
+            backend.start_thread()
+            session = Session(backend, _create_arrays)
+            resources.callback(session.close)
+            job_monitor = JobMonitor(self.address, self._connection, session.channel)
+            session.waiter.check_cluster = job_monitor.check_jobs
+            self._history = SessionHistory()
+            backend.post_call(self._history.attach_to_core, backend.core)
+            activate_session(session)
+            if self._settings.runahead:
+                session.runahead = RunaheadController(session)
+            resources.callback(install_cell_cleanup(session))
+            self._resources.enter_context(resources.pop_all())
+        self._session = session
+        self._apply_settings(self._settings)
+        if orphan_count := len(session.registers.orphans):
             _logger.warning(
                 "An earlier client left %d array%s on this cluster. client.recover_arrays() returns them, "
                 "and frees those that you do not keep.",
                 orphan_count,
                 "" if orphan_count == 1 else "s",
             )
+        return session
 
     def _apply_settings(self, settings: Settings) -> None:
         self.session.default_mode = settings.mode
@@ -143,14 +172,18 @@ class Client:
         configure_tracebacks(settings.short_tracebacks)
 
     def _reuse(self, settings: Settings) -> Self:
-        for name, value in vars(self.session.settings).items():
+        for name, value in vars(self._settings).items():
             if name not in _CHANGEABLE_SETTINGS and getattr(settings, name) != value:
                 raise ValueError(
                     f"this process is already connected to the cluster with {name}={value!r}, which cannot "
                     f"change to {getattr(settings, name)!r}; pass the same value, or close that client first"
                 )
-        self._apply_settings(settings)
-        activate_session(self.session)
+        self._settings = settings
+        if self._session is None:
+            self._resources.enter_context(defer_session(lambda: self.session))
+        else:
+            self._apply_settings(settings)
+            activate_session(self._session)
         self._is_reused = True
         return self
 
@@ -295,10 +328,13 @@ class Client:
         if os.getpid() == self._pid:
             atexit.unregister(self._close_at_exit)
             with self._resources:
-                self.session.close(wait, keep_arrays and self.cluster is None)
+                self._is_closed = True
+                if self._session is not None:
+                    self._session.close(wait, keep_arrays and self.cluster is None)
 
     def _close_at_exit(self) -> None:
-        self.session.postpone_drops()
+        if self._session is not None:
+            self._session.postpone_drops()
         close_at_exit(self._close)
 
     def __enter__(self) -> Self:
@@ -316,14 +352,19 @@ class Client:
         if not self._owning_blocks or self._owning_blocks.pop():
             # A kernel is interrupted before it is restarted.
             self._close(wait=not is_interrupted, keep_arrays=is_interrupted and is_notebook_kernel())
-        elif not is_interrupted and not self.session.is_closed:
+        elif not is_interrupted and self._session is not None and not self._session.is_closed:
             self.sync()
 
     def __repr__(self) -> str:
+        if self._session is None:
+            state = "closed" if self._is_closed else "unattached"
+            return f"<reorder.Client mode={self._settings.mode!r} {state}>"
         state = "closed" if self.session.is_closed else f"nodes={self.get_stats()['node_count']}"
         return f"<reorder.Client mode={self.mode!r} {state}>"
 
-    def _repr_html_(self) -> str:
+    def _repr_html_(self) -> str | None:
+        if self._session is None:
+            return None
         return render_session(self.session, self.address, lambda: self.dashboard_link)
 
 
@@ -339,7 +380,8 @@ def connect(address: str | os.PathLike[str] | None = None, mode: Mode = "precise
         is_same_cluster = (
             client.cluster is not None if connection is None else client._connection == connection
         )
-        if is_same_cluster and client._pid == os.getpid() and client.session.is_usable:
+        is_usable = client._session is None or client._session.is_usable
+        if is_same_cluster and client._pid == os.getpid() and is_usable:
             return client._reuse(settings)
     return Client(address, settings)
 

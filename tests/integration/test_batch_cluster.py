@@ -8,6 +8,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -15,6 +16,7 @@ import numpy as np
 import pytest
 
 import reorder as ro
+from reorder.coordinator.admin import drain_nodes
 from tests.batch_support import StubScheduler
 from tests.slurm_support import ROOT_DIRECTORY
 from tests.support import wait_until
@@ -78,6 +80,50 @@ def test_one_job_computes_and_refuses_a_durable_sync(start_cluster, scheduler, t
     assert not Path(cluster.address).parent.exists()
 
 
+def test_client_connects_before_the_cluster_is_scaled(start_cluster):
+    cluster = start_cluster()
+    with ro.connect(cluster) as client:
+        assert ro.connect(cluster, "deferred") is client
+        assert "unattached" in repr(client)
+        cluster.scale(2)
+        check_array(make_array())
+        assert client.mode == "deferred"
+    with pytest.raises(ro.ClusterError, match="no client is connected"):
+        make_array()
+
+
+@pytest.mark.long
+def test_running_task_survives_the_joins_and_drains_of_other_jobs(start_cluster, tmp_path):
+    def wait_for_file(tile, *other_tiles):
+        with (tmp_path / "starts").open("a") as file:
+            file.write("x")
+        while not (tmp_path / "end").exists():
+            time.sleep(0.05)
+        return tile
+
+    def cycle_jobs():
+        try:
+            wait_until(lambda: (tmp_path / "starts").exists() and (tmp_path / "starts").read_text() == "xxx")
+            cluster.scale(8)
+            cluster.wait_for_nodes()
+            for entry in cluster.get_status().members:
+                if int(entry.member.job_id) > 3:
+                    drain_nodes(cluster.connection, [entry.member.node_id], timeout=120)
+        finally:
+            (tmp_path / "end").touch()
+
+    cluster = start_cluster(n_workers=3)
+    cluster.wait_for_nodes()
+    with ro.connect(cluster, recovery_timeout=5) as client, ThreadPoolExecutor() as executor:
+        x = ro.asarray(np.arange(6 << 19), chunks=1 << 19)
+        operands = [x[i << 19 : (i + 3) << 19] for i in range(4)]  # Each task reads another node's blocks.
+        client.sync()
+        cycling = executor.submit(cycle_jobs)
+        check_array(ro.map_blocks(wait_for_file, *operands, dtype=x.dtype, side_effects=True) * 2)
+        cycling.result()
+    assert (tmp_path / "starts").read_text() == "xxx"
+
+
 @pytest.mark.long
 def test_example_of_the_manual_runs(scheduler):
     source = re.search(
@@ -91,8 +137,8 @@ def test_example_of_the_manual_runs(scheduler):
 @pytest.mark.long_except("PBSCluster")
 def test_rejected_queued_and_failed_jobs_are_reported(start_cluster, scheduler, cluster_type):
     cluster = start_cluster(cluster_type, job_script_prologue=["echo no such module; exit 1"])
-    with pytest.raises(ro.ClusterError, match=r"call cluster\.scale"):
-        ro.connect(cluster)
+    with ro.connect(cluster), pytest.raises(ro.ClusterError, match=r"call cluster\.scale"):
+        make_array()
     scheduler.configure(rejection="Invalid account")
     with pytest.raises(ro.ClusterError, match="Invalid account"):
         cluster.scale(2)
@@ -240,10 +286,44 @@ def test_jobs_end_with_a_killed_program(scheduler, victim):
     ) as user:
         controller_pid = int(user.stdout.readline())
         if victim != "program":
+            user.send_signal(signal.SIGSTOP)  # It would cancel the jobs.
             os.kill(controller_pid, signal.SIGKILL)
         user.kill()
     wait_until(lambda: not scheduler.count_active_jobs(), timeout=120)
     assert scheduler.get_states() == ["CANCELLED" if victim == "program" else "FAILED"] * 3
+
+
+def test_jobs_end_with_a_killed_controller(start_cluster, scheduler, caplog):
+    scheduler.configure(max_running_count=0)
+    cluster = start_cluster(n_workers=2, log_directory="${HOME}/logs")
+    assert cluster.log_directory == Path.home() / "logs"
+    os.kill(cluster._controller.pid, signal.SIGKILL)
+    wait_until(lambda: scheduler.get_states() == ["CANCELLED"] * 2)
+    assert "exited with status -9" in caplog.text
+
+
+@pytest.mark.long
+def test_task_that_outlasts_two_generations_of_jobs_raises(start_cluster, scheduler):
+    cluster = start_cluster(n_workers=2)
+
+    def replace_jobs():
+        for job_ids in ([1, 2], [3, 4]):
+            wait_until(
+                lambda: any(item.metrics.get("running_tasks") for item in cluster.get_status().members)
+            )
+            cluster._controller.call_method("scale_jobs", 4)
+            cluster.wait_for_nodes()
+            cluster._controller.call_method("scale_jobs", 2)
+            wait_until(lambda ids=job_ids: get_job_ids(cluster).isdisjoint(map(str, ids)), timeout=120)
+
+    with ro.connect(cluster) as client, ThreadPoolExecutor() as executor:
+        x = make_array()
+        client.sync()
+        replacement = executor.submit(replace_jobs)
+        with pytest.raises(ro.ClusterError, match="all batch jobs were replaced 2 times"):
+            ro.map(time.sleep, [200])
+        replacement.result()
+        check_array(x)
 
 
 @pytest.mark.parametrize(

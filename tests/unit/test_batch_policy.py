@@ -1,12 +1,14 @@
 """The decisions about batch jobs, the parsing of the schedulers' output, and the placement of copies."""
 
 import subprocess
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
 from reorder.coordinator.shard_map import update_shard_map
 from reorder.deploy.batch import policy, schedulers
+from reorder.deploy.batch.job_script import JobTemplate
 from reorder.deploy.batch.schedulers import JobReport, PBSScheduler, SlurmScheduler
 from reorder.deploy.batch.state import Job, JobTable, Phase
 from reorder.errors import ClusterError
@@ -130,3 +132,19 @@ def test_qstat_works_without_history_and_reports_an_unreachable_server(monkeypat
     with pytest.raises(ClusterError, match="cannot connect to server"):
         PBSScheduler().list_jobs(["11"])
     assert commands == [["qstat", "-f", "-x", "11"], ["qstat", "-f", "11"]]
+
+
+def test_directives_take_precedence_over_the_variables_of_sbatch(monkeypatch):
+    for name in ("ACCOUNT", "PARTITION", "QOS", "WAIT"):
+        monkeypatch.setenv(f"SBATCH_{name}", "site")
+    command = ["sh", "-c", "echo $SBATCH_ACCOUNT,$SBATCH_PARTITION,$SBATCH_QOS,$SBATCH_WAIT"]
+    assert schedulers.run_command(command, "#SBATCH -A ab1234\n#SBATCH --qos=debug\n").stdout == ",site,,\n"
+
+
+@pytest.mark.parametrize(("node_command", "expected_status"), [("exit 3", 3), ("kill $PPID; sleep 0.1", 0)])
+def test_script_with_an_epilogue_waits_for_the_nodes_and_has_their_status(node_command, expected_status):
+    request = schedulers.JobRequest("name", None, None, 1, 1 << 30, 60, Path("logs"))
+    python_command = ["sh", "-c", node_command]
+    template = JobTemplate(SlurmScheduler(), request, 1, "", [], [], [], ["echo end"], python_command, [])
+    result = schedulers.run_command(["bash"], template.render_script(1))
+    assert (result.returncode, result.stdout) == (expected_status, "end\n")

@@ -9,15 +9,27 @@ from reorder.coordinator.admin import get_status
 from reorder.deploy.batch.state import JobTable, Phase, describe_jobs, read_job_table
 from reorder.deploy.slurm import have_coordinators_exited
 from reorder.driver.channel import Channel
+from reorder.driver.core.machine import DriverCore
+from reorder.driver.entry import EntryState
 from reorder.driver.frontend.session import Session
 from reorder.errors import SHUTDOWN_MESSAGE, ClusterError
+from reorder.notebook.progress_counts import measure_progress
 from reorder.protocol.cluster import View
 from reorder.transport.credentials import ConnectionInfo
 
 POLL_SECONDS = 0.2
 NOTICE_DELAY_SECONDS = 2.0
+_AWAITED_PHASES = (Phase.QUEUED, Phase.STARTING, Phase.FAILING)
 QUORUM_DELAY_SECONDS = 1.0
 """Two heartbeat intervals."""
+MAX_REPLACEMENT_COUNT = 2
+"""Of all jobs, while no task finishes. Between the two, the tasks have had a whole generation of jobs."""
+
+
+def is_unscaled_batch_cluster(address: str | os.PathLike[str]) -> bool:
+    """Return whether address is that of a BatchCluster which has no node, and no job that can add one."""
+    table = read_job_table(address)
+    return table is not None and not (table.node_count or table.count_awaited_nodes(*_AWAITED_PHASES))
 
 
 def wait_for_batch_nodes(
@@ -34,7 +46,7 @@ def wait_for_batch_nodes(
         if len(status.members) >= expected_count and table.node_count >= expected_count:
             return
         # A client may connect to a cluster that cannot commit, to read what is left.
-        awaited_count = table.count_awaited_nodes(Phase.QUEUED, Phase.STARTING, Phase.FAILING)
+        awaited_count = table.count_awaited_nodes(*_AWAITED_PHASES)
         if table.node_count + awaited_count < expected_count:
             if node_count is None and status.members:
                 return
@@ -62,6 +74,10 @@ class JobMonitor:
         self._address = address
         self._channel = channel
         self._printed_notice = ""
+        self._progress = (0, 0)
+        """The maximum of _measure_oldest_launch. A replay counts the finished tasks from 0 again."""
+        self._generations: list[set[str]] = []
+        """Disjoint sets of the members' job ids, since the last progress."""
         # Coordinators with data directories can be started again.
         self._is_exit_final = bool(_list_job_ids(channel.view)) and not (
             get_status(connection, channel.settings.recovery_timeout).has_data_directory
@@ -71,13 +87,31 @@ class JobMonitor:
         channel, view = self._channel, self._channel.view
         if channel.seconds_without_quorum > QUORUM_DELAY_SECONDS:
             if self._is_exit_final and have_coordinators_exited(channel.coordinators):
-                job_ids = ", ".join(_list_job_ids(view)[:4])
+                id_list = ", ".join(_list_job_ids(view)[:4])
                 message = (
-                    f"the coordinators have exited, as at the end of a batch job (job_ids=[{job_ids}]): "
+                    f"the coordinators have exited, as at the end of a batch job (job_ids=[{id_list}]): "
                 )
                 channel.stop(ClusterError(message + SHUTDOWN_MESSAGE))
         elif view and len(view.members) < view.replica_count and (table := read_job_table(self._address)):
             self._handle_shortage(view, table)
+        elif job_ids := set(_list_job_ids(view)):
+            self._check_progress(job_ids)
+
+    def _check_progress(self, job_ids: set[str]) -> None:
+        """A task restarts when its job is replaced, so one that is too long would use up the allocation."""
+        progress = self._channel.inspect_core(_measure_oldest_launch)
+        if progress is None or progress > self._progress or not self._generations:
+            self._progress, self._generations = progress or (0, 0), [job_ids]
+        elif job_ids.isdisjoint(self._generations[-1]):
+            self._generations.append(job_ids)
+        if len(self._generations) > MAX_REPLACEMENT_COUNT:
+            self._generations = []
+            message = (
+                f"no task has finished while all batch jobs were replaced {MAX_REPLACEMENT_COUNT} times. A "
+                "running task restarts when its job is replaced, so use smaller chunks, or a walltime of "
+                "more than twice the longest task"
+            )
+            self._channel.cancel_launches(ClusterError(message))
 
     def _handle_shortage(self, view: View, table: JobTable) -> None:
         """Wait for requested jobs for as long as they take, unless the arrays left with the last node."""
@@ -104,6 +138,14 @@ def check_durable_storage(session: Session) -> None:
             f"their batch jobs end (job_id={_list_job_ids(view)[0]}). The arrays are committed; write those "
             "that must outlast the jobs to shared storage, for example with to_zarr"
         )
+
+
+def _measure_oldest_launch(core: DriverCore) -> tuple[int, int] | None:
+    """Return the position of the oldest launch that is running, and its number of finished tasks."""
+    for entry in core.window.get_entries():
+        if entry.origin and entry.state < EntryState.COMPLETE:
+            return entry.position, measure_progress(entry).finished
+    return None
 
 
 def _print_queue_notice(table: JobTable, previous_notice: str) -> str:

@@ -8,6 +8,7 @@ import shutil
 import socket
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
@@ -114,6 +115,8 @@ class BatchCluster:
         self.address = str(self._directory / CONNECTION_FILE_NAME)
         """Path of the connection file."""
         self.log_directory = _expand_path(log_directory or self._directory)
+        self._coordinators: list[str] = []
+        self._close_lock = threading.Lock()
         try:
             self._template = JobTemplate(
                 scheduler,
@@ -136,11 +139,10 @@ class BatchCluster:
             )
             self.job_script()  # Rejects text that a directive cannot hold.
             self.log_directory.mkdir(parents=True, exist_ok=True)
-            self._controller = ControllerHandle(self._directory)
+            self._controller = ControllerHandle(self._directory, on_failure=self.close)
         except BaseException:
             shutil.rmtree(self._directory, ignore_errors=True)
             raise
-        self._coordinators: list[str] = []
         atexit.register(self.close)
         try:
             self._controller.call_method("start", self._template, host, settings)
@@ -236,13 +238,14 @@ class BatchCluster:
         if os.getpid() != self._controller.owner_pid:
             return
         notify_shutdown(self._coordinators)
-        self._controller.close()
+        with self._close_lock:
+            self._controller.close()
+            # The table is left only if the controller was killed.
+            job_ids = [job.job_id for job in self.get_jobs() if job.phase != Phase.ENDED]
+            shutil.rmtree(self._directory, ignore_errors=True)
+            if job_ids:
+                self._template.scheduler.cancel_jobs(job_ids)
         atexit.unregister(self.close)
-        # The table is left only if the controller was killed.
-        job_ids = [job.job_id for job in self.get_jobs() if job.phase != Phase.ENDED]
-        shutil.rmtree(self._directory, ignore_errors=True)
-        if job_ids:
-            self._template.scheduler.cancel_jobs(job_ids)
 
     def __fspath__(self) -> str:
         """Let connect take the cluster in place of its address."""
@@ -364,7 +367,7 @@ def _choose_coordinator_host(interface: str | None, options: Mapping[str, str]) 
 
 
 def _expand_path(path: str | os.PathLike[str]) -> Path:
-    return Path(path).expanduser().absolute()
+    return Path(os.path.expandvars(path)).expanduser().absolute()
 
 
 def _create_cluster_directory(parent: str | os.PathLike[str]) -> Path:

@@ -4,7 +4,7 @@ import logging
 import time
 from collections import Counter, deque
 from collections.abc import Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from math import ceil, inf
 from pathlib import Path
@@ -33,6 +33,8 @@ logger = logging.getLogger(__name__)
 MIN_LIST_INTERVAL = 1.0
 MAX_LIST_INTERVAL = 30.0
 """The scheduler serves the whole site, so the interval grows with the time since the last change."""
+LISTING_WAIT_SECONDS = 1.0
+"""A slower listing continues in the background, so that it delays no replacement or drain."""
 LISTING_DELAY = 120.0
 """Some sites answer from a cache, which lacks the newest jobs."""
 RETRY_SECONDS = 30.0
@@ -43,11 +45,12 @@ DRAIN_TIMEOUT = 3600.0
 METRICS_DELAY = 1.0
 """The greatest age of a node's metrics in the status."""
 REJOIN_TIMEOUT = 60.0
-"""A job whose nodes were evicted is replaced after this long, although it still runs."""
+"""A job of which a node was evicted is replaced after this long, although it still runs."""
 CATALOG_DELAY = 3.0
 """Seconds for which a refused scale waits for dropped arrays to leave the catalog."""
 FAILURE_WINDOW = 600.0
-"""Failed jobs are replaced until twice the target have failed within this many seconds."""
+"""Failed jobs are replaced until twice the target have failed within this many seconds, or since the
+last join."""
 MAX_ENDED_JOB_COUNT = 100
 LOG_LINE_COUNT = 15
 
@@ -66,7 +69,8 @@ class JobController:
         self._written_table = b""
         self._status = get_status(connection, timeout=60.0)
         self._adaptive_policy: policy.AdaptivePolicy | None = None
-        self._executor = ThreadPoolExecutor(1)
+        self._executor = ThreadPoolExecutor(2)
+        self._listing: tuple[list[Job], Future[dict[str, JobReport]]] | None = None
         self._drain: Future[None] | None = None
         self._drain_error: str | None = None
         self._change_time = self._list_time = -inf
@@ -77,6 +81,12 @@ class JobController:
         self._has_job_joined = False
         self._surplus_time = inf
         self._failure_times: deque[float] = deque()
+        self._failure_count = 0
+        """Since a job last joined."""
+        self._unconfirmed_count = 0
+        """Submissions that failed. After a timeout, the scheduler may have accepted the job."""
+        self._shortage_times: dict[str, float] = {}
+        """By job id, since when a serving job has lacked some of its nodes."""
         self._absence_times: dict[str, float] = {}
         """By job id, since when a running job has had no member."""
         self._reported_warnings: set[str] = set()
@@ -130,6 +140,7 @@ class JobController:
         table.target_job_count, table.scheduler_error = job_count, ""
         self._drain_error, self._next_drain_time = None, -inf
         self._failure_times.clear()
+        self._failure_count = 0
         try:
             self._match_target()
         except ClusterError as error:
@@ -155,10 +166,9 @@ class JobController:
         except ClusterError:
             return  # An election is in progress. The caller notices if the coordinators have exited.
         now = time.time()
-        if now - self._list_time >= min(
-            max((now - self._change_time) / 4, MIN_LIST_INTERVAL), self._max_interval
-        ):
-            self._list_jobs(now)
+        self._start_listing(now)
+        now = time.time()
+        self._finish_listing(now)
         if self._adaptive_policy is not None:
             count = self._adaptive_policy.choose_job_count(table, self._status, self._start_delay, now)
             table.target_job_count = count
@@ -179,16 +189,34 @@ class JobController:
     def _max_interval(self) -> float:
         return max(MIN_LIST_INTERVAL, min(MAX_LIST_INTERVAL, self._retry_seconds))
 
+    @property
+    def _rejoin_timeout(self) -> float:
+        return min(REJOIN_TIMEOUT, 2 * self._retry_seconds)
+
+    def _adopt_unconfirmed_jobs(self, member_counts: Counter[str], now: float) -> None:
+        """A job that the table lacks would reach its wall time without a drain."""
+        table = self._table
+        known_keys = {"", *(get_job_key(job.job_id) for job in table.jobs)}
+        for key in sorted(member_counts.keys() - known_keys)[: self._unconfirmed_count]:
+            self._unconfirmed_count -= 1
+            table.jobs.append(Job(key, member_counts[key], now, walltime=self._template.request.walltime))
+
     def _update_members(self) -> None:
         self._status = status = get_status(self._connection, timeout=5.0)
         self._table.node_count, now = len(status.members), time.time()
         keys = [get_job_key(entry.member.job_id) for entry in status.members]
         member_counts = Counter(keys)
+        self._adopt_unconfirmed_jobs(member_counts, now)
+        shortage_times, self._shortage_times = self._shortage_times, {}
         for job in self._table.select_jobs(*LIVE_PHASES, Phase.FAILING):
             member_count = member_counts[get_job_key(job.job_id)]
+            if job.phase == Phase.SERVING and 0 < member_count < job.node_count:
+                self._shortage_times[job.job_id] = shortage_times.get(job.job_id, now)
+                job.is_expiring |= now - self._shortage_times[job.job_id] > self._rejoin_timeout
             if job.phase == Phase.SERVING and not member_count:
                 job.phase, self._absence_times[job.job_id] = Phase.FAILING, now
             elif job.phase != Phase.SERVING and member_count >= job.node_count:
+                self._failure_count = 0
                 job.phase, job.join_time = Phase.SERVING, job.join_time or now
                 job.start_time, self._has_job_joined = job.start_time or now, True
                 self._absence_times.pop(job.job_id, None)
@@ -199,12 +227,21 @@ class JobController:
         delays = [job.join_time - job.submit_time for job in serving_jobs if job.join_time]
         self._start_delay = max(delays, default=self._start_delay)
 
-    def _list_jobs(self, now: float) -> None:
-        table, self._list_time = self._table, now
-        if not (jobs := [job for job in table.jobs if job.phase != Phase.ENDED]):
+    def _start_listing(self, now: float) -> None:
+        interval = min(max((now - self._change_time) / 4, MIN_LIST_INTERVAL), self._max_interval)
+        jobs = [job for job in self._table.jobs if job.phase != Phase.ENDED]
+        if jobs and self._listing is None and now - self._list_time >= interval:
+            future = self._executor.submit(self._scheduler.list_jobs, [job.job_id for job in jobs])
+            self._listing = jobs, future
+            wait([future], LISTING_WAIT_SECONDS)
+
+    def _finish_listing(self, now: float) -> None:
+        if self._listing is None or not self._listing[1].done():
             return
+        (jobs, future), self._listing = self._listing, None
+        table, self._list_time = self._table, now
         try:
-            reports = self._scheduler.list_jobs([job.job_id for job in jobs])
+            reports = future.result()
         except ClusterError as error:
             self._report_scheduler_error(error)
             return
@@ -236,15 +273,21 @@ class JobController:
                 f"interface, and the output in {self._template.request.log_directory}: {describe_jobs(jobs)}"
             )
             self._cancel_jobs(jobs)
-            if not self._has_job_joined:
-                self._lower_target(sum(job.is_released for job in jobs))
+            for job in jobs:
+                if job.is_released and job.join_time is None and not self._admit_replacement(now):
+                    self._lower_target(1)
 
     def _apply_report(self, job: Job, report: JobReport, now: float) -> None:
         if report.state != job.state:
             self._change_time = now
         job.state, job.reason, job.is_exiting = report.state, report.reason, report.phase == Phase.LEAVING
         if job.phase == Phase.FAILING and report.phase == Phase.STARTING:
-            job.is_expiring |= now - self._absence_times[job.job_id] > REJOIN_TIMEOUT
+            job.is_expiring |= now - self._absence_times[job.job_id] > self._rejoin_timeout
+        elif job.phase in (Phase.STARTING, Phase.FAILING) and report.phase == Phase.QUEUED:  # It is requeued.
+            job.phase, job.start_time, job.join_time, job.submit_time = Phase.QUEUED, None, None, now
+            self._absence_times.pop(job.job_id, None)
+            if job.is_expiring:
+                self._cancel_jobs([job])
         if report.phase == Phase.STARTING:
             # PBS updates the elapsed time only periodically, so the earliest estimate is the best.
             job.start_time = min(job.start_time or inf, now - (report.elapsed_seconds or 0))
@@ -266,12 +309,17 @@ class JobController:
             with suppress(OSError):
                 path = self._template.request.log_directory / f"reorder-{get_job_key(job.job_id)}.out"
                 job.log_tail = "\n".join(path.read_text(errors="replace").splitlines()[-LOG_LINE_COUNT:])
+        if was_counted and not (report.has_failed and self._admit_replacement(now)):
+            self._lower_target(1)
+
+    def _admit_replacement(self, now: float) -> bool:
+        """Count a failed job, and return whether another one may succeed."""
+        self._failure_count += 1
         self._failure_times.append(now)
         while self._failure_times[0] < now - FAILURE_WINDOW:
             self._failure_times.popleft()
-        is_frequent = len(self._failure_times) > 2 * self._table.target_job_count
-        if was_counted and (is_frequent or not self._has_job_joined or not report.has_failed):
-            self._lower_target(1)
+        failure_count = max(len(self._failure_times), self._failure_count)
+        return self._has_job_joined and failure_count <= 2 * self._table.target_job_count
 
     def _lower_target(self, job_count: int) -> None:
         self._table.target_job_count = max(0, self._table.target_job_count - job_count)
@@ -290,7 +338,9 @@ class JobController:
         if table.target_job_count * node_count < self._table.replica_count and missing_count > 0:
             node_count = ceil(self._table.replica_count / table.target_job_count)  # Or nothing would commit.
         for _ in range(missing_count):
+            self._unconfirmed_count += 1
             job_id = self._scheduler.submit_job(self._template.render_script(node_count))
+            self._unconfirmed_count -= 1
             table.jobs.append(Job(job_id, node_count, time.time(), walltime=self._template.request.walltime))
             self._change_time, self._list_time = time.time(), -inf
 
@@ -330,10 +380,10 @@ class JobController:
         table = self._table
         serving_count = len(table.select_jobs(Phase.SERVING))
         is_each_job_a_replica = 1 < serving_count == table.node_count == table.replica_count
-        if is_each_job_a_replica and not self._status.repairing_shard_count:
-            # A limit on running jobs may be what delays the replacement.
+        can_cancel = is_each_job_a_replica and policy.can_cancellation_help(table)
+        if can_cancel and not self._status.repairing_shard_count:
             self._cancel_jobs(jobs[:1])
-        if not is_each_job_a_replica or len(jobs) == serving_count:
+        if not can_cancel or len(jobs) == serving_count:
             self._handle_last_jobs(jobs, now)
 
     def _handle_last_jobs(self, jobs: list[Job], now: float) -> None:

@@ -6,6 +6,7 @@ import socket
 import subprocess
 import sys
 import threading
+from collections.abc import Callable
 from itertools import count
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -22,7 +23,8 @@ WARNING_SEPARATOR = "\0"
 class ControllerHandle:
     """The process is in a session of its own, which Ctrl-C and the interrupts of a notebook do not reach."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, on_failure: Callable[[], None]) -> None:
+        """Another thread calls on_failure if the process is killed or crashes."""
         self.owner_pid = os.getpid()
         self._lock = threading.Lock()
         self._request_ids = count()
@@ -42,8 +44,21 @@ class ControllerHandle:
             )
         self.pid = self._process.pid
         threading.Thread(
-            target=_forward_warnings, args=(self._process.stderr,), name="reorder-jobs", daemon=True
+            target=self._watch_process,
+            args=(self._process.stderr, on_failure),
+            name="reorder-jobs",
+            daemon=True,
         ).start()
+
+    def _watch_process(self, stderr: IO[bytes], on_failure: Callable[[], None]) -> None:
+        traceback_text = _forward_warnings(stderr)
+        if status := self._process.wait():
+            logger.error(
+                "The controller of the batch jobs has exited with status %d, which closes the cluster.\n%s",
+                status,
+                traceback_text,
+            )
+            on_failure()
 
     @property
     def is_running(self) -> bool:
@@ -74,13 +89,12 @@ class ControllerHandle:
             self._control.close()
 
 
-def _forward_warnings(stream: IO[bytes]) -> None:
-    """Text after the last separator is the traceback of a crash."""
+def _forward_warnings(stream: IO[bytes]) -> str:
+    """Return the text after the last separator, which is the traceback of a crash."""
     with stream:
         remainder = b""
         while data := stream.read(1 << 16):
             *messages, remainder = (remainder + data).split(WARNING_SEPARATOR.encode())
             for message in messages:
                 logger.warning("%s", message.decode(errors="replace"))
-    if remainder:
-        logger.error("The controller of the batch jobs has failed:\n%s", remainder.decode(errors="replace"))
+    return remainder.decode(errors="replace")

@@ -58,7 +58,7 @@ def _serve_requests(
             request_id, method_name, arguments = control.recv()
             try:
                 result = getattr(controller, method_name)(*arguments)
-            except ClusterError as error:
+            except Exception as error:  # The exit of this process would discard the arrays.
                 result = error
             control.send((request_id, result))
 

@@ -42,7 +42,13 @@ class JobTemplate:
             f"--walltime={request.walltime:.0f}",
             *self.node_arguments,
         ]
-        # With exec, the scheduler's SIGTERM does not end the job before the nodes have drained.
-        command = f"{'' if self.epilogue else 'exec '}{shlex.join(arguments)}"
+        command = f'{shlex.join(arguments)} --job-id="${scheduler.job_id_variable}"'
+        # The scheduler's SIGTERM must not end the job before the nodes have drained, and their exit status
+        # decides whether the job is replaced.
+        commands = (
+            ["trap : TERM", command, "reorder_status=$?", *self.epilogue, 'exit "$reorder_status"']
+            if self.epilogue
+            else [f"exec {command}"]
+        )
         lines = [self.shebang, *directives, "", *scheduler.make_preamble(request), *self.prologue]
-        return "\n".join([*lines, f'{command} --job-id="${scheduler.job_id_variable}"', *self.epilogue, ""])
+        return "\n".join([*lines, *commands, ""])

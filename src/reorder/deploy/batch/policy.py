@@ -1,5 +1,6 @@
 """When jobs are replaced and drained, and how many an adaptive cluster needs. Nothing here does I/O."""
 
+import re
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from math import ceil, inf
@@ -103,6 +104,15 @@ def select_overdue_drain(table: JobTable, status: ClusterStatus, overdue_jobs: S
         if serving_count - count >= min_remaining_count and find_drain_obstacle(status, jobs) is None:
             return jobs
     return []
+
+
+def can_cancellation_help(table: JobTable) -> bool:
+    """Return whether the replacements may be waiting for the cluster's own jobs to end.
+
+    That is not so for a reason such as Priority, and a cluster that lacks a copy cannot write its results.
+    """
+    reasons = [table.scheduler_error, *(job.reason for job in table.select_jobs(Phase.QUEUED))]
+    return any(re.search("(?<!Time)[Ll]imit|[Rr]esource|Max(?!Wall)|Grp", reason) for reason in reasons)
 
 
 @dataclass

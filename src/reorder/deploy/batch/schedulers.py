@@ -17,10 +17,30 @@ COMMAND_TIMEOUT_SECONDS = 120.0
 
 _SLURM_FAILURES = ("BOOT_FAIL", "DEADLINE", "FAILED", "NODE_FAIL", "OUT_OF_MEMORY", "PREEMPTED", "TIMEOUT")
 _SLURM_PHASES = {
-    **dict.fromkeys(("PENDING", "CONFIGURING", "REQUEUED", "REQUEUE_HOLD", "RESV_DEL_HOLD"), Phase.QUEUED),
+    **dict.fromkeys(("PENDING", "CONFIGURING", "RESV_DEL_HOLD"), Phase.QUEUED),
+    **dict.fromkeys(("REQUEUED", "REQUEUE_FED", "REQUEUE_HOLD", "SPECIAL_EXIT"), Phase.QUEUED),
     **dict.fromkeys(("COMPLETING", "STAGE_OUT"), Phase.LEAVING),
-    **dict.fromkeys((*_SLURM_FAILURES, "CANCELLED", "COMPLETED", "REVOKED", "SPECIAL_EXIT"), Phase.ENDED),
+    **dict.fromkeys((*_SLURM_FAILURES, "CANCELLED", "COMPLETED", "REVOKED"), Phase.ENDED),
 }
+_SBATCH_VARIABLES = {
+    "SBATCH_ACCOUNT": "-A|--account",
+    "SBATCH_CLUSTERS": "-M|--clusters",
+    "SBATCH_CONSTRAINT": "-C|--constraint",
+    "SBATCH_ERROR": "-o|--output",
+    "SBATCH_JOB_NAME": "-J|--job-name",
+    "SBATCH_MEM_PER_CPU": "--mem",
+    "SBATCH_MEM_PER_NODE": "--mem",
+    "SBATCH_OUTPUT": "-o|--output",
+    "SBATCH_PARTITION": "-p|--partition",
+    "SBATCH_QOS": "-q|--qos",
+    "SBATCH_REQUEUE": "--no-requeue",
+    "SBATCH_RESERVATION": "--reservation",
+    "SBATCH_TIMELIMIT": "-t|--time",
+    "SLURM_CLUSTERS": "-M|--clusters",
+}
+"""Variables that sbatch prefers to a script's directive, and the pattern of that directive."""
+_IGNORED_VARIABLES = ("SQUEUE_", "SCANCEL_", "SBATCH_ARRAY_INX", "SBATCH_WAIT")
+"""Prefixes. SQUEUE_PARTITION would hide jobs, and SCANCEL_INTERACTIVE or SBATCH_WAIT would block."""
 _PBS_STATES = {
     "E": (Phase.LEAVING, "exiting"),
     "F": (Phase.ENDED, "finished"),
@@ -79,8 +99,10 @@ def quote_value(value: object, parameter: str) -> str:
 
 
 def run_command(arguments: Sequence[str], script: str = "") -> subprocess.CompletedProcess[str]:
-    # Variables such as SQUEUE_PARTITION would hide jobs, and SCANCEL_INTERACTIVE would ask a question.
-    environment = {k: v for k, v in os.environ.items() if not k.startswith(("SQUEUE_", "SCANCEL_"))}
+    environment = {k: v for k, v in os.environ.items() if not k.startswith(_IGNORED_VARIABLES)}
+    for name, pattern in _SBATCH_VARIABLES.items():
+        if re.search(rf"^#SBATCH\s(.*\s)?({pattern})", script, re.MULTILINE):
+            environment.pop(name, None)
     try:
         return subprocess.run(
             arguments,

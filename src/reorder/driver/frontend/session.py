@@ -1,7 +1,8 @@
 """What the array layer and the client call: launches, reads, sync points and named arrays."""
 
 from _thread import RLock
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from functools import partial
 from operator import setitem
 from typing import Any, TypeVar
@@ -452,7 +453,18 @@ class Session(FrontEnd):
             self.backend.close()
 
 
-_open_sessions: list[Session] = []
+_open_sessions: list[Session | Callable[[], Session]] = []
+"""A function stands for a client that has not attached yet."""
+
+
+@contextmanager
+def defer_session(attach_client: Callable[[], Session]) -> Iterator[None]:
+    """Like activate_session, for the session that attach_client returns. It is called on first use."""
+    _open_sessions.append(attach_client)
+    try:
+        yield
+    finally:
+        _open_sessions.remove(attach_client)
 
 
 def activate_session(session: Session) -> None:
@@ -463,11 +475,12 @@ def activate_session(session: Session) -> None:
 def notify_shutdown(coordinators: list[str]) -> None:
     """Spare the sessions of a cluster that this process has stopped the wait for its coordinators."""
     for session in _open_sessions:
-        if session.channel.coordinators == coordinators:
+        if not callable(session) and session.channel.coordinators == coordinators:
             session.channel.stop(ClusterError(SHUTDOWN_MESSAGE))
 
 
 def get_session() -> Session:
     if not _open_sessions:
         raise ClusterError("no client is connected; call reorder.connect() first")
-    return _open_sessions[-1]
+    session = _open_sessions[-1]
+    return session() if callable(session) else session
