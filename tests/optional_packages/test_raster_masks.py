@@ -442,3 +442,16 @@ def test_mask_below_a_remote_vrt_with_the_suffix_of_a_tiff_is_verified(tmp_path,
     path = write_vrt(tmp_path / "a.vrt", f"/vsicurl/{server_url}/inner.tif", uses_mask=False)
     with open_masked(path, CHUNKS) as opened:
         assert_mask_survives_fault(opened, tmp_path / "a.tif.msk.outage")
+
+
+@pytest.mark.parametrize("form", ["vrt", "streaming"])
+@pytest.mark.parametrize("failure_count", [1, 2])
+def test_brief_outage_unmasks_no_value_while_another_thread_opens_a_raster(
+    tmp_path, server_url, monkeypatch, form, failure_count
+):
+    monkeypatch.setattr(remote_rasters, "watch_openings", lambda: lambda: True)
+    name = create_raster(tmp_path, server_url, form)
+    for request_index in range(4):
+        with open_masked(name, None) as opened:
+            fault_text = f"{request_index} {request_index + failure_count}"
+            assert_mask_survives_fault(opened, tmp_path / "failing_requests.msk", fault_text)

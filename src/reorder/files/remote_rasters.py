@@ -227,7 +227,8 @@ class RemoteRaster(NamedTuple):
             values = self._read_dataset(manager, read, slices)
             opened = list(iterate_new_datasets(earlier_datasets))
             sources = {handle: name for handle, name in opened if _has_own_requests(name)}
-            if has_concurrent_opening():  # A handle may belong to that thread, which can close it.
+            # A handle may belong to the other thread, which can close it.
+            if is_concurrent := has_concurrent_opening():
                 states = list(self._reopen_sources(set(sources.values())))
             else:
                 states = [read_mask_state(handle, name) for handle, name in sources.items()]
@@ -243,10 +244,16 @@ class RemoteRaster(NamedTuple):
             state.check_mask_file(get_opener(manager))
             if self.uses_source_nodata and not state.has_stored_mask:
                 state.check_nodata_file(get_opener(manager))
+        if is_concurrent:  # The states are not of the datasets that were read.
+            with closing(manager):
+                if read(slices).tobytes() != values.tobytes():
+                    raise OSError(
+                        f"two reads of {remove_credentials(self.url)} differ; the request for a sidecar file "
+                        "may have failed, so try again"
+                    )
         return values
 
     def _reopen_sources(self, names: Iterable[str]) -> Iterator[MaskState]:
-        """GDAL caches a failed request for a sidecar file, so these datasets lack what the read lacked."""
         for name in names:
             try:
                 with closing(open_source(name)) as source:
