@@ -16,5 +16,6 @@
   stay infinite. Tracking constants as the mean does takes 1.4 times the time of a sum along the first axis of 115 MB, 1.7 times from a file, and 2.4
   times if a quarter of the series are 0. Dask gives no infinity, but values above 1.5 for up to 5% of `float32` constants. NumPy gives infinity
   for up to 5% if the program multiplies by `1 / n`.
+- **Two more prototypes:** See [the review](../measurements/review-of-rasters-and-local-values.md#constant-series). Neither is sound.
 - **Cost:** One more value per partial mean, and two more passes over a strip that may have a constant series.
 - **Test:** `tests/integration/test_constant_series.py`. `test_anomaly_from_a_sum_has_a_finite_ratio_to_std` is an expected failure.

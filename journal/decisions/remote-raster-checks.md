@@ -10,12 +10,15 @@ eighth source, for a streaming source, without range requests, and under other G
 
 - A raster whose files are all in an object store, and which has no sources, is compared with their ETags after each read. The values of every
   other remote raster are pinned, in tasks and in the client. A differing size, shape, dtype or transform raises even before the first read.
-- An HTTP ETag only decides whether GDAL's cache is dropped. A VRT drops it before each read, so no read combines an old header with new bytes.
+- An HTTP ETag decides whether GDAL's cache is dropped, and raises only with a `Last-Modified` after the opening. A VRT drops it before each read, so no read combines an old header with new bytes.
 - A mask is verified against the dataset that was really read. If that dataset has no stored mask, a request must show that the `.msk` file is absent,
   and an `.aux.xml` file must not have another nodata value. The raster is verified at its opening. The sources of a VRT that uses masks are verified
   after each read, through `GDALGetOpenDatasets`. A read that fills GDAL's pool of 100 sources is halved, because the pool closes the first ones.
-- The statuses 400, 403, 404 and 410 mean absent, and any other failure raises. With 404 alone, no raster could be opened in a bucket that
-  its reader may not list, which answers 403.
+- `GDALGetOpenDatasets` does not tell which thread owns a dataset. If another thread has been in `rasterio.open` during the read, the sources are
+  opened again by name and verified, and the read is repeated and compared. Without that repetition, one failed request unmasked cells.
+  A lock around `rasterio.open` was not tried, because rioxarray opens files under the lock that its reads need.
+- The statuses 404 and 410 mean absent. A bucket that its reader may not list answers 403, so 400 and 403 mean absent if they recur after a successful
+  request for the raster, and for an absent name too. That costs three more requests per sidecar file on such a server. Any other failure raises.
 
 | Option for the sources of a VRT | Why not |
 | --- | --- |
@@ -37,10 +40,11 @@ Against a local HTTP server, with 2 executors. The machine was loaded, so the ti
 
 ## Limits
 
-- A change that keeps the size, between the first reads of two regions, gives old values in one and new ones in the other, as for any pinned source.
+- A change of a VRT's source, or one that keeps the size and has no new ETag and time, gives old values in regions that were read and new ones in the others.
+- A server that refuses every absent name hides that it also refuses one existing mask file.
 - Whether a VRT uses masks is read from its XML, and assumed if a remote source has an unknown suffix. That misses a nested VRT that is named like a TIFF.
-- `list_open_datasets` holds the GIL, but another thread that is already inside GDAL could close a dataset during the listing. Only reads in the client
-  of a VRT that uses masks are exposed. No crash was seen, and none was provoked.
+- A read in the client of a VRT that uses masks can still use a source that GDAL has opened for another thread's VRT, and its listing can meet a dataset
+  that another thread is closing. Neither crashed in a stress run of 10 s.
 
 ## Tests that changed
 
