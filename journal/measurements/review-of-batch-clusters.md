@@ -29,9 +29,12 @@ parameters were compared with NCAR's `ncar-jobqueue.yaml` and dask-jobqueue's ma
 - The shard map doubles once: 16 shards, then 32 through every later generation, staggered or not.
 - SIGKILL for a leaving job, and for a receiving one, during the drain of 512 MiB: the sum is right. In the second case `scale` raises.
 - `adapt` grew from two jobs to four and shrank once.
+- `job_generations.py` gave ratios of 1.20 and 1.17. Its loop took 28.4 s with a memory domain per job, and 28.9 s with one per host.
+- A program inside a job of its own, with `SBATCH_PARTITION` and `SBATCH_WAIT` set, connected before it scaled and read NetCDF.
 
 ## Left
 
+- After a replacement the median step is 11 to 13% slower, probably because of the doubled shard map. That is most of the ratio above.
 - Waiting for a long task before a drain does not lengthen the time that tasks get. The replacement ages meanwhile, so that time
   stays the wall time minus the lead. A later submission would put the arrays at risk.
 - A drain waits 10 s for a commit while a long task runs. With a wall time of one minute, that is the whole margin.
