@@ -15,6 +15,8 @@ from reorder.xarray.compat.patching import Original, Patch
 
 _FINITE_FUNCTIONS = (operator.truediv, operator.floordiv, operator.pow, np.divide, np.floor_divide)
 """With a masked operand, NumPy also masks their infinite results."""
+_OPERATORS_FILL_MASKS = (xr.Variable("x", [0]) == np.ma.MaskedArray([0], mask=True)).dtype == bool
+"""Later releases of xarray replace masked elements by NaN before an operator, so a comparison is Boolean."""
 
 
 def _is_masked_number(value: Any) -> bool:
@@ -35,7 +37,7 @@ def _apply_masks(result: Any, function: Any, operands: Sequence[Any]) -> Any:
 def apply_binary_operator(
     original: Original, variable: Any, other: Any, f: Any, *args: Any, **options: Any
 ) -> Any:
-    if type(variable._data) is not Array or not _is_masked_number(other):
+    if _OPERATORS_FILL_MASKS or type(variable._data) is not Array or not _is_masked_number(other):
         return original(variable, other, f, *args, **options)
     return _apply_masks(original(variable, other.filled(1), f, *args, **options), f, [other])
 
