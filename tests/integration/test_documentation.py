@@ -130,11 +130,19 @@ def test_readme_lists_every_page():
     assert [page.name for page in MANUAL_PAGES if f"({page.relative_to(ROOT)})" not in text] == []
 
 
+def test_known_issues_name_the_files_with_expected_failures():
+    listed_paths = re.findall(r"\]\(\.\./(tests/[^)]+)\)", (ROOT / "docs/known-issues.md").read_text())
+    paths = [
+        path for path in (ROOT / "tests").rglob("test_*.py") if re.search(r"mark\.xfail", path.read_text())
+    ]
+    assert set(listed_paths) == {str(path.relative_to(ROOT)) for path in paths}
+
+
 def test_api_reference_is_complete(client):
     names = [
         *ro.__all__,
         *client.get_stats(),
-        *vars(ro.Client),
+        *vars(ro.Client).keys() - {"session"},  # It is internal.
         *vars(ro.Fault),
         *(field.name for record in (Settings, ro.Fault) for field in dataclasses.fields(record)),
     ]
