@@ -167,6 +167,20 @@ def test_a_fitted_model_may_hold_the_functions_of_the_program(client, define_pro
     assert fit.helpers == [program.get_year, program.get_doubled_year]
 
 
+@pytest.mark.parametrize("location", ["script", "module"])
+def test_a_returned_lambda_may_use_an_imported_constant(client, define_program, location):
+    source = """
+        from math import nan, pi
+        from scipy.stats import norm
+        def function(offset): return lambda: norm.cdf(0) + pi if offset else nan
+    """
+    program = define_program(source, location)
+    assert ro.map(program.function, [1])[0]() == 0.5 + np.pi
+    for program.pi, program.norm in [(3.0, program.norm), (np.pi, program.norm(1))]:
+        with expect_refusal():
+            ro.map(program.function, [1])
+
+
 def test_a_returned_function_that_the_script_has_redefined_raises(client, define_program):
     program = define_program(PROGRAM, "script")
     old_function, program.get_year = program.get_year, program.function

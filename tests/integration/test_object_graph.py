@@ -427,6 +427,35 @@ def test_a_function_that_tests_for_the_exact_type_of_a_set_has_the_clients_order
     assert ro.map(describe_set, [0]) == [describe_set(0)]
 
 
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "type(VALUES) is Alias",
+        "type(VALUES) is Settings.kind",
+        "frozenset is type(VALUES)",
+        "type(VALUES) is type(VALUES | VALUES)",
+        "[type(VALUES) is kind for kind in (list, frozenset)]",
+    ],
+)
+def test_an_indirect_test_for_the_exact_type_of_a_set_is_right_or_raises(client, define_program, expression):
+    source = f"""
+        Alias, VALUES = frozenset, frozenset(map(str, range(20)))
+        class Settings: kind = frozenset
+        def function(_): return {expression}
+    """
+    program = define_program(source, "script")
+    assert ro.map(program.function, [0]) == [program.function(0)]
+    program.VALUES = frozenset(map(str, range(500)))
+    with pytest.raises(pickle.PicklingError, match="Use isinstance"):
+        ro.map(program.function, [0])
+
+
+def test_a_function_with_a_large_set_may_test_for_other_types(client):
+    values, sentinel = set(map(str, range(500))), object()
+    actual = ro.map(lambda item: (type(item) is int, type(item) is np.ndarray, values is sentinel), [0])
+    assert actual == [(True, False, False)]
+
+
 def test_a_test_for_the_exact_type_of_a_large_set_raises(client):
     values = set(map(str, range(129)))
     with pytest.raises(pickle.PicklingError, match="Use isinstance"):

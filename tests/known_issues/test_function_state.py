@@ -139,7 +139,6 @@ def test_a_module_whose_whole_name_is_computed_has_the_clients_globals(tmp_path)
 
 
 def test_a_late_change_of_a_large_array_that_is_undone_raises(client):
-    """A change that stays raises. After one that is undone, the calls see the values of list(items)."""
     values = np.zeros(2 << 20)
 
     def generate_items(item_count):
@@ -147,9 +146,9 @@ def test_a_late_change_of_a_large_array_that_is_undone_raises(client):
             values[0] = index == 100
             yield index
 
-    assert ro.map(lambda _: values[0], generate_items(102)) == [values[0] for _ in list(generate_items(102))]
-    with expect_refusal("values"):
-        ro.map(lambda _: values[0], generate_items(101))
+    for item_count in (101, 102):
+        with expect_refusal("values"):
+            ro.map(lambda _: values[0], generate_items(item_count))
 
 
 def test_a_change_of_an_unpicklable_object_of_a_package_reaches_tasks(client, install_module):

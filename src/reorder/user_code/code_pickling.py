@@ -337,7 +337,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             function.__code__, function.__code__.co_filename
         )
         if self._classifier.record_code(function.__code__):
-            self._substitutes.requires_exact_sets |= has_exact_set_test(function.__code__)
+            self._substitutes.requires_exact_sets |= has_exact_set_test(function)
             self._record_imports(function)
         arguments = list_function_arguments(function, self._get_namespace(function, facts), self._cells)
         if function in self._deferred_methods:

@@ -41,8 +41,6 @@ from reorder.user_code.random_streams import GENERATOR_TYPES
 from reorder.user_code.reductions import reduce_standard_object
 from reorder.user_code.user_modules import find_imported_names, get_imported_module, is_user_code
 
-FULLY_CHECKED_ITEM_COUNT = 16
-"""After this many items, a change in place is found only if it lasts until the end."""
 _IDENTITY_TYPES: tuple[Any, ...] = (
     *(CACHED_FUNCTION_TYPE, Enum, np.ufunc, np.random.Generator, np.random.SeedSequence),
     *GENERATOR_TYPES,
@@ -141,7 +139,6 @@ class IteratorWatch:
     def __init__(self, function: object) -> None:
         self._settings = copy_nested(_read_settings())
         self._snapshots: dict[tuple[int, str], _Snapshot] = {}
-        self._item_count = 0
         self._visited: dict[int, Any] = {}
         self._attribute_owners: dict[int, tuple[Any, set[str]]] = {}
         """Each module, class and instance, with the names of its attributes that are watched."""
@@ -154,12 +151,8 @@ class IteratorWatch:
     def check_item(self, new_code: Iterable[Any]) -> None:
         """Call this for each item, with the code that no earlier item holds."""
         self._check_settings()
-        self._item_count += 1
-        checks_contents = 1 < self._item_count <= FULLY_CHECKED_ITEM_COUNT
         for snapshot in self._snapshots.values():
-            is_mutable = checks_contents and not (
-                type(snapshot.value) in SCALAR_TYPES or is_code(snapshot.value)
-            )
+            is_mutable = not (type(snapshot.value) in SCALAR_TYPES or is_code(snapshot.value))
             if is_mutable or snapshot.variable.read_value() is not snapshot.value:
                 self._check_variable(snapshot)
         self._pending += new_code

@@ -4,6 +4,7 @@ A function that the script or a module defines by name resolves to the client's.
 therefore refused if it uses the user's globals.
 """
 
+import math
 import pickle
 import sys
 from collections.abc import Callable
@@ -11,6 +12,7 @@ from types import BuiltinFunctionType, FunctionType
 from typing import Any
 
 import cloudpickle
+import numpy as np
 from cloudpickle.cloudpickle import _class_setstate, _should_pickle_by_reference
 
 from reorder.user_code.cache_entries import list_plain_data
@@ -25,6 +27,14 @@ from reorder.user_code.user_modules import is_user_code
 from reorder.user_code.value_identity import compute_value_digest
 
 
+def _is_library_constant(name: str, value: object) -> bool:
+    """Return whether an import of name gives value, as for math.pi or scipy.stats.norm."""
+    if type(value) is float:
+        return any(repr(vars(module).get(name)) == repr(value) for module in (math, np))
+    namespace = getattr(sys.modules.get(type(value).__module__), "__dict__", {})
+    return callable(value) and not is_user_code(type(value)) and type(namespace.get(name)) is type(value)
+
+
 def _find_user_global(function: FunctionType, visited: set[FunctionType]) -> str | None:
     """Return the name of a global other than installed code that function or a captured function uses."""
     visited.add(function)
@@ -37,7 +47,7 @@ def _find_user_global(function: FunctionType, visited: set[FunctionType]) -> str
             value = value.__wrapped__
         is_numpy_function = callable(value) and type(value).__module__.partition(".")[0] == "numpy"
         is_library_code = is_code(value) or type(value) is BuiltinFunctionType or is_numpy_function
-        if is_user_code(value) or not is_library_code:
+        if is_user_code(value) or not (is_library_code or _is_library_constant(name, value)):
             return str(name)
     defaults = *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()
     for value in (*cell_values.values(), *defaults):

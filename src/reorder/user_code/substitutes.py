@@ -3,16 +3,19 @@
 Stored array descriptions can name the public functions and classes of this module.
 """
 
+import builtins
 import dis
 import gc
 import io
 import math
 import pickle
+from collections import ChainMap
 from collections.abc import Iterable, Iterator
-from functools import lru_cache, partial
+from functools import lru_cache, partial, reduce
+from inspect import getattr_static, isdatadescriptor
 from itertools import pairwise
 from operator import is_
-from types import CodeType, SimpleNamespace
+from types import CodeType, FunctionType, SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -105,14 +108,37 @@ class _PickledSet:
 
 
 @lru_cache(maxsize=4096)
-def has_exact_set_test(code: CodeType) -> bool:
-    """Return whether code contains "is set" or "is frozenset", which a subclass cannot satisfy."""
-    return any(
-        second.opname == "IS_OP" and first.opname == "LOAD_GLOBAL" and first.argval in ("set", "frozenset")
-        for part in iterate_code(code)
-        if "set" in part.co_names or "frozenset" in part.co_names
-        for first, second in pairwise(dis.get_instructions(part))
-    )
+def _list_identity_operands(code: CodeType) -> list[list[str]]:
+    """Return the dotted name right of each "is" that may compare a type, or [] for another expression."""
+    operands = []
+    for part in iterate_code(code):
+        names: list[str] = []
+        is_relevant = not {"type", "set", "frozenset"}.isdisjoint(part.co_names)
+        for first, second in pairwise(dis.get_instructions(part) if is_relevant else ()):
+            if first.opname in ("LOAD_GLOBAL", "LOAD_DEREF"):
+                names = [first.argval]
+            else:
+                names = [*names, first.argval] if names and first.opname == "LOAD_ATTR" else []
+            is_type_test = first.argval in ("set", "frozenset") or "type" in part.co_names
+            if second.opname == "IS_OP" and first.opname != "LOAD_CONST" and is_type_test:
+                operands.append(names)
+    return operands
+
+
+def has_exact_set_test(function: FunctionType) -> bool:
+    """Return whether function may test "type(value) is set", which a subclass cannot satisfy."""
+    for names in _list_identity_operands(function.__code__):
+        try:
+            cell = dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)).get(
+                names[0]
+            )
+            value = cell.cell_contents if cell else ChainMap(function.__globals__, vars(builtins))[names[0]]
+            value = reduce(getattr_static, names[1:], value)
+        except (AttributeError, LookupError, ValueError):  # Only the call determines the operand.
+            return True
+        if value is set or value is frozenset or isdatadescriptor(value):
+            return True
+    return False
 
 
 def get_nan(is_numpy: bool) -> float:
@@ -160,8 +186,9 @@ class Substitutes:
         """Return a plain pickle, given one whose persistent ids are results of find_substitute."""
         if self.requires_exact_sets and self.has_set_subclass:
             raise pickle.PicklingError(
-                "the function tests 'is set' or 'is frozenset', but a set that it receives would be an "
-                "instance of a subclass, which keeps the order of this process. Use isinstance"
+                "the function may test 'type(value) is set' or 'is frozenset', but a set that it receives "
+                "would be an instance of a subclass, which keeps the order of this process. Use isinstance, "
+                "or pass a list"
             )
         return pickle.dumps(PickledCall(load_with_substitutes, data), protocol=5) if self._calls else data
 
