@@ -100,6 +100,15 @@ READERS = {
 }
 
 
+def test_a_deferred_launch_waits_for_a_reader_in_an_object_array(client):
+    (path := Path("scale_0")).write_text("1")
+    readers = ro.asarray(np.array([np.loadtxt]))
+    with ro.deferred():
+        result = readers.map_blocks(lambda tile: tile[0](f"scale_{tile.size - 1}")[None], dtype=float)
+        path.write_text("22")
+    assert result.item() == 1
+
+
 @pytest.mark.parametrize("name", READERS)
 def test_a_deferred_function_reads_a_computed_path_at_its_line(client, name):
     (path := Path("scale_0")).write_text("1")

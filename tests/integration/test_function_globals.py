@@ -176,7 +176,8 @@ def test_a_returned_lambda_may_use_an_imported_constant(client, define_program, 
     """
     program = define_program(source, location)
     assert ro.map(program.function, [1])[0]() == 0.5 + np.pi
-    for program.pi, program.norm in [(3.0, program.norm), (np.pi, program.norm(1))]:
+    for values in [(3.0, program.norm), (np.pi, program.norm(1))]:
+        program.pi, program.norm = values
         with expect_refusal():
             ro.map(program.function, [1])
 

@@ -178,7 +178,7 @@ def add_libraries(kernel: Payload, arguments: list[Payload]) -> Payload:
         item
         for data in sorted(trailers)
         if (item := Payload(data).get_manifest())
-        and (item.library_names or item.has_user_code or item.is_irreproducible)
+        and (item.library_names or item.has_user_code or item.is_irreproducible or item.can_read_files)
     ]
     if not manifests or (manifest := kernel.get_manifest()) is None:
         return kernel
