@@ -314,3 +314,17 @@ def test_update_of_an_array_that_returned_from_the_history_is_durable(connect_ke
     kernel.run_valid_cell("assert saved.register.key in client.session.channel.snapshot.keys; client.close()")
     with ro.connect(shared_cluster.address) as client:
         assert [10, 11, 12, 13] in [array.compute().tolist() for array in client.recover_arrays().values()]
+
+
+@pytest.mark.long
+def test_delayed_graph_runs_on_the_nodes(connect_kernel):
+    kernel = connect_kernel()
+    pids = kernel.run_valid_cell(
+        "import os, dask\n"
+        "def invert(value): return 1 / value\n"
+        "print(dask.delayed(lambda: os.getpid())().compute() == os.getpid())"
+    )
+    assert pids.text == "False\n"
+    failed = kernel.run_cell("dask.compute([dask.delayed(invert)(value) for value in (2, 1, 0)])")
+    assert "ZeroDivisionError" in failed.traceback
+    assert "delayed call invert(0)" in failed.traceback

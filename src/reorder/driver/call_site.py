@@ -21,7 +21,7 @@ from reorder.user_code.client_settings import capture_settings
 from reorder.user_code.installed_code import list_required_packages
 from reorder.user_code.user_modules import get_package_name, is_installed_module
 
-LIBRARY_MODULES = ("reorder", "numpy", "xarray", "pandas", "contextlib", "functools", "copy")
+LIBRARY_MODULES = ("reorder", "numpy", "xarray", "pandas", "dask", "contextlib", "functools", "copy")
 _library_files: set[str] = set()
 registered_setups: WeakKeyDictionary[object, tuple[bytes, ...]] = WeakKeyDictionary()
 """By session, its Environment.setups."""

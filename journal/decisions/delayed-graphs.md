@@ -1,0 +1,39 @@
+# Running dask.delayed graphs on the nodes
+
+With a client connected, `dask.delayed` graphs ran in the client's threads, on the login host, without any sign of it.
+
+## Where to intercept
+
+| Option | Verdict |
+| --- | --- |
+| Set Dask's `scheduler` configuration | It would also take Dask arrays, and hide whether the user chose a scheduler |
+| Replace `Delayed.__dask_scheduler__` | `dask.compute(delayed, array)` raises if the default schedulers differ |
+| Patch `dask.base.get_scheduler`, and replace only its default | Chosen. Every explicit choice wins, and the patch ends with the client |
+
+[The guide](../../docs/guide/dask.md#delayed) lists the graphs that stay in the client. That is decided before any call runs.
+
+- The first check used cloudpickle, and missed a lock in a user's module, which it pickles by reference. `CodePickler` follows those modules.
+- Tuple keys were expected to identify every Dask array. Dask fuses an array of one block into a task with a string key.
+- Chains are formed here, because Dask's fusion renames keys and hides which call failed.
+- A result above the 64 MiB of `ro.map` is known only after the call. Raising would break programs that load whole files, so
+  the chain runs again in the client, with a warning.
+- Changes to arguments and globals are lost, as with `distributed`. Comparing pickles before and after a call was not built:
+  a lazily loaded dataset changes its pickle too, and would send ordinary graphs back to the client.
+
+## Timings
+
+Median of 3 in a Jupyter kernel, with 2 local nodes of 2 executors against 4 threads. The host had 32 cores and a load average of 40, so the figures are rough.
+
+| Graph | Nodes | Dask's threads |
+| --- | --- | --- |
+| 10 increments and their sum | 35 ms | 3 ms |
+| 5,000 increments and their sum | 4.2 s | 2.8 s |
+| 32 pure-Python loops of about 0.1 s and their sum | 1.3 s | 3.0 s |
+| A chain of 200 increments of an 8 MB array | 0.58 s | 0.55 s |
+
+## Not built: keeping items that read files
+
+In a retry of `ro.map`, an item that read a file [runs again](../../docs/internals/reuse.md#when-a-result-is-adopted). Adopting it needs the version of every
+file that it read, including those opened by compiled libraries and those cached by an earlier item in the same executor.
+The paths in the item are only a guess at that set, and a wrong guess gives a stale value. `return_exceptions=True` keeps
+the finished results, so that the program can map the failed items alone.
