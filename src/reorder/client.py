@@ -45,6 +45,7 @@ from reorder.notebook.cleanup import install_cell_cleanup
 from reorder.notebook.progress import ProgressBar
 from reorder.notebook.summaries import render_session
 from reorder.notebook.tracebacks import configure_tracebacks
+from reorder.notebook.variable_files import VariableDirectory
 from reorder.primitives.expressions import Expression, Source
 from reorder.primitives.payload import Payload
 from reorder.primitives.tiling import make_single_tile
@@ -153,13 +154,18 @@ class Client:
             if self._settings.runahead:
                 session.runahead = RunaheadController(session)
             resources.callback(install_cell_cleanup(session))
+            self._variable_names = importlib.import_module("reorder.xarray.variable_names").VariableNames(
+                session, VariableDirectory(self.address, self._connection), is_recording=self.cluster is None
+            )
+            resources.callback(self._variable_names.close)
             self._resources.enter_context(resources.pop_all())
         self._session = session
         self._apply_settings(self._settings)
         if orphan_count := len(session.registers.orphans):
             _logger.warning(
                 "An earlier client left %d array%s on this cluster. client.recover_arrays() returns them, "
-                "and frees those that you do not keep.",
+                "and frees those that you do not keep. For those of a notebook, first call "
+                "client.recover_variables(), which returns them by name.",
                 orphan_count,
                 "" if orphan_count == 1 else "s",
             )
@@ -318,7 +324,20 @@ class Client:
         They are ordinary arrays from then on: one that you do not keep a reference to is freed. If a restart
         has lost an array that was not durable, the result also has the earlier values of the snapshot.
         """
-        return self.session.recover_arrays()
+        with self.session.lock:
+            arrays = self.session.recover_arrays()
+            self._variable_names.release_orphan_views()
+        return arrays
+
+    def recover_variables(self) -> dict[str, Any]:
+        """Take over the arrays and xarray objects of an earlier notebook kernel, keyed by variable name.
+
+        Each has its value at the end of that kernel's last cell. A name whose committed value is another
+        one is omitted with a warning. Call recover_arrays afterwards for the remaining arrays.
+        """
+        self.session.check_open()
+        variables: dict[str, Any] = self._variable_names.recover_variables()
+        return variables
 
     def close(self) -> None:
         """Sync and disconnect. Published arrays stay, and after sync(durable=True) all live arrays do."""

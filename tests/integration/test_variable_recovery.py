@@ -1,0 +1,145 @@
+"""recover_variables after the restart or the kill of a real Jupyter kernel."""
+
+import time
+from contextlib import contextmanager
+
+import numpy as np
+import pytest
+import xarray as xr
+from jupyter_client.manager import start_new_kernel
+
+import reorder as ro
+
+pytestmark = pytest.mark.long
+
+DATASET_SOURCE = """
+import numpy as np, xarray as xr, reorder as ro
+expected = xr.Dataset(
+    {"tas": (("time", "x"), np.arange(1200.0).reshape(4, 300), {"units": "K"})},
+    {"time": xr.date_range("2000", periods=4, calendar="noleap"), "x": np.arange(300)},
+    {"title": "run"},
+)
+"""
+
+
+@pytest.fixture
+def address():
+    with ro.LocalCluster(nodes=2) as cluster:
+        yield cluster.address
+
+
+@contextmanager
+def start_kernel(address, is_killed=True, mode="precise"):
+    manager, connection = start_new_kernel()
+
+    def run_cell(source, waits=True, status="ok"):
+        if not waits:
+            connection.execute(source)
+            return
+        reply = connection.execute_interactive(source, timeout=60, stop_on_error=False)["content"]
+        assert reply["status"] == status, reply.get("evalue")
+
+    try:
+        run_cell(f"{DATASET_SOURCE}\nclient = ro.connect({address!r}, mode={mode!r})")
+        yield run_cell
+    finally:
+        connection.stop_channels()
+        manager.shutdown_kernel(now=is_killed, restart=not is_killed)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_objects_views_and_aliases_survive_three_restarts(address, tmp_path, is_killed):
+    exec(DATASET_SOURCE, namespace := {})
+    expected, path = namespace["expected"], tmp_path / "input.nc"
+    expected.to_netcdf(path)
+    with start_kernel(address, is_killed) as run_cell:
+        run_cell(
+            f"opened = xr.open_dataset({str(path)!r}, chunks={{'time': 2}})\n"
+            "first = opened.tas.isel(time=0)\n"
+            "ds = opened.persist().copy(deep=True).assign_coords(lat=('x', np.zeros(300)))\n"
+            "anomaly = ds.tas - ds.tas.mean('time')\n"
+            "tree = xr.DataTree.from_dict({'child': ds})\n"
+            "x = ro.arange(6.0); alias = x; view = x[::-2]\n"
+            "unnamed = [ro.arange(10) + 100]; head = unnamed[0][:2]\n"
+            "client.sync()"
+        )
+        run_cell("ds.lat.values[:] = 5; ds.attrs['title'] = 'edited'")
+    with start_kernel(address, is_killed):
+        pass
+    with start_kernel(address, is_killed) as run_cell:
+        run_cell("globals().update(client.recover_variables()); x += 1; client.sync()")
+    with ro.connect(address) as client:
+        variables = client.recover_variables()
+        assert set(variables) == {"opened", "first", "ds", "anomaly", "tree", "x", "alias", "view", "head"}
+        edited = expected.assign_coords(lat=("x", np.full(300, 5.0))).assign_attrs(title="edited")
+        xr.testing.assert_identical(variables["ds"].compute(), edited)
+        xr.testing.assert_equal(variables["tree"]["child"].to_dataset().compute(), edited)
+        np.testing.assert_array_equal(variables["anomaly"], expected.tas - expected.tas.mean("time"))
+        variables["first"][:] = -1
+        xr.testing.assert_identical(variables["opened"].compute(), expected)
+        assert variables["alias"] is variables["x"]
+        variables["x"] *= 2
+        assert variables["view"].tolist() == [12, 8, 4]
+        assert list(range(100, 110)) in [array.tolist() for array in client.recover_arrays().values()]
+        assert client.recover_variables() == {}
+
+
+def test_kill_in_a_cell_omits_the_changed_names(address, tmp_path, caplog):
+    marker = tmp_path / "committed"
+    with start_kernel(address) as run_cell:
+        run_cell("kept, updated, rebound = (ro.asarray(np.arange(3)) + offset for offset in (0, 10, 20))")
+        run_cell(
+            "updated += 1; rebound = rebound + 1; client.sync()\n"
+            f"open({str(marker)!r}, 'w').close(); import time; time.sleep(600)",
+            waits=False,
+        )
+        deadline = time.monotonic() + 60
+        while not marker.exists() and time.monotonic() < deadline:
+            time.sleep(0.02)
+    with ro.connect(address) as client:
+        assert {name: item.tolist() for name, item in client.recover_variables().items()} == {
+            "kept": [0, 1, 2]
+        }
+        assert "rebound, updated" in caplog.text
+        assert sorted(item.tolist() for item in client.recover_arrays().values()) == [
+            [11, 12, 13],
+            [21, 22, 23],
+        ]
+
+
+def test_rollback_and_durable_snapshot(address):
+    with start_kernel(address, mode="deferred") as run_cell:
+        run_cell("x = ro.arange(3) + 1; client.sync(durable=True)")
+        run_cell(
+            "y = ro.map_blocks(lambda tile: tile[9], x, dtype=int); x += 100; client.sync()", status="error"
+        )
+    with ro.connect(address) as client:
+        variables = client.recover_variables()
+        assert {name: item.tolist() for name, item in variables.items()} == {"x": [1, 2, 3]}
+        variables["x"] += 1
+    with ro.connect(address) as client:
+        assert client.recover_variables() == {}
+        assert [item.tolist() for item in client.recover_arrays().values()] == [[2, 3, 4]]
+
+
+def test_recording_keeps_no_array_runs_no_user_code_and_writes_no_credentials(address):
+    with start_kernel(address) as run_cell:
+        run_cell(
+            "import gc, glob, weakref; gc.disable(); calls = []\n"
+            "class Attribute:\n"
+            "    def __reduce__(self): calls.append(1); return int, ()\n"
+            "custom = xr.DataArray(ro.arange(3), attrs={'item': Attribute()})\n"
+            "ds = xr.Dataset({'a': ('x', ro.arange(3) + 1)}); reference = weakref.ref(ds.a.data)\n"
+            "ds.encoding['source'] = ds.a.encoding['source'] = 'https://user:secret@host/input.nc'\n"
+            "client.sync(); launch_count = client.session.queue.launch_count"
+        )
+        run_cell(
+            f"paths = glob.glob({address!r} + '.variables/*')\n"
+            "content = b''.join(open(path, 'rb').read() for path in paths)\n"
+            "assert b'input.nc' in content and b'secret' not in content\n"
+            "assert client.session.queue.launch_count == launch_count and not calls\n"
+            "del ds; assert reference() is None; client.sync()"
+        )
+    with ro.connect(address) as client:
+        assert client.recover_variables() == {}
+        assert [item.tolist() for item in client.recover_arrays().values()] == [[0, 1, 2]]
