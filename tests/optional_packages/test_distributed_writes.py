@@ -66,3 +66,8 @@ def test_deferred_h5netcdf_write_with_index_coordinates(dask_client, tmp_path, a
     dataset = make_dataset().chunk(chunked_array_type=array_type)
     dataset.to_netcdf(tmp_path / "a.nc", engine="h5netcdf", compute=False).compute()
     xr.testing.assert_equal(xr.load_dataset(tmp_path / "a.nc"), make_dataset())
+
+
+def test_distributed_client_computes_delayed_graphs(dask_client):
+    address = dask.delayed(lambda: distributed.get_worker().address)().compute()
+    assert address in dask_client.scheduler_info()["workers"]
