@@ -25,5 +25,4 @@ Indexes are immutable and are pickled once. NumPy coordinates can change in plac
 With 300 DataArrays that share 30,000 cftime dates and two coordinates of 8 MB, the first recording took 1.1 s, and each later one
 49 to 65 ms (one run, on a busy machine). The first pickler refused every time index, because Cython functions have a type in a module of their own.
 
-Open: a cell that creates a variable, syncs and then runs for hours has recorded no name for it. An array that `recover_arrays()` returns
-aliases a recovered opened variable of the same register, even where the two were lazy copies.
+Open: a cell that creates a variable, syncs and then runs for hours has recorded no name for it.

@@ -143,3 +143,18 @@ def test_recording_keeps_no_array_runs_no_user_code_and_writes_no_credentials(ad
     with ro.connect(address) as client:
         assert client.recover_variables() == {}
         assert [item.tolist() for item in client.recover_arrays().values()] == [[0, 1, 2]]
+
+
+def test_write_to_an_unnamed_lazy_copy_leaves_the_opened_variable_unchanged(address, tmp_path):
+    path = tmp_path / "input.nc"
+    xr.Dataset({"tas": ("x", np.arange(4.0))}).to_netcdf(path)
+    with start_kernel(address) as run_cell:
+        run_cell(
+            f"unnamed = [xr.open_dataset({str(path)!r}, chunks={{'x': 2}})]\n"
+            "head = unnamed[0].tas[:2]; client.sync()"
+        )
+    with ro.connect(address) as client:
+        head = client.recover_variables()["head"]
+        (base,) = (array for array in client.recover_arrays().values() if array.size == 4)
+        base[...] = -1
+        assert head.values.tolist() == [0, 1]

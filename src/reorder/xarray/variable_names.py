@@ -56,6 +56,13 @@ class VariableNames:
             self._shell.events.unregister("post_run_cell", self._handle_cell_result)
 
     def release_orphan_views(self) -> None:
+        """Call this after recover_arrays. An array that shares a register with a lazy copy becomes one."""
+        for register in {view.register for view in self._orphan_views}:
+            references = list((register.view_references or {}).values())
+            arrays = [array for reference in references if (array := reference()) is not None]
+            if any(array.is_lazy_copy and array.is_opened_variable for array in arrays):
+                for array in arrays:
+                    array.is_lazy_copy = True
         self._orphan_views.clear()
 
     def _get_fingerprint(self, register: Register) -> bytes:
