@@ -3,9 +3,11 @@
 import errno
 import os
 import signal
+import socket
 import subprocess
 import sys
 import threading
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -79,11 +81,47 @@ def test_lease_of_another_host_is_taken_only_after_it_expires(tmp_path, monkeypa
     assert [item.read_text() for item in tmp_path.iterdir()] == [leases.make_owner_record()]
 
 
+def test_lock_that_is_local_to_each_host_does_not_share_a_directory(tmp_path):
+    path = tmp_path / "process-locked-1.lease"
+    path.write_text("process 7 on other\nother-boot 7 100\n")
+    stop_event = threading.Event()
+
+    def renew_lease():
+        while not stop_event.wait(0.1):
+            os.utime(path)
+
+    (thread := threading.Thread(target=renew_lease)).start()
+    try:
+        with pytest.raises(ro.ClusterError, match="in use by process 7 on other"):
+            Launcher(tmp_path).close()
+    finally:
+        stop_event.set()
+        thread.join()
+
+
+@pytest.mark.parametrize(
+    ("record", "age"),
+    [
+        ("", 0),
+        (leases.make_owner_record(), 0),
+        (f"process 7 on {socket.gethostname()}\nearlier-boot 7 100\n", -1000),
+        ("process 7 on other\nother-boot 7 100\n", 1000),
+    ],
+    ids=["power cut", "copy or reused pid", "reboot and clock step", "backup of another host"],
+)
+def test_holder_of_the_lock_does_not_wait_for_a_stale_lease(tmp_path, monkeypatch, record, age):
+    (path := tmp_path / "process-locked-1.lease").write_text(record)
+    os.utime(path, (time.time() - age,) * 2)
+    monkeypatch.setattr(leases, "_wait_for_expiry", lambda *arguments: pytest.fail("waited"))
+    leases.DirectoryLease().acquire(tmp_path, has_lock=True)
+    assert [item.read_text() for item in tmp_path.iterdir()] == [leases.make_owner_record()]
+
+
 def test_expired_lease_goes_to_one_of_two_processes(tmp_path, monkeypatch):
     (tmp_path / "process-1.lease").write_text("process 7 on other\nother-boot 7 100\n")
     wait_for_expiry = leases._wait_for_expiry
 
-    def let_another_process_acquire(path):
+    def let_another_process_acquire(path, timeout):
         monkeypatch.setattr(leases, "_wait_for_expiry", wait_for_expiry)
         leases.DirectoryLease().acquire(tmp_path)
 

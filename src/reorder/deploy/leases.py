@@ -23,6 +23,8 @@ LEASE_PATTERN = "process-*.lease"
 _LOCK_HOLDER_PREFIX = "locked-"
 RENEWAL_SECONDS = 1.0
 LEASE_SECONDS = 30.0
+LOCK_HOLDER_LEASE_SECONDS = 5.0
+"""How long a process with the lock watches the recent lease of a process that had it on another host."""
 
 
 def make_owner_record() -> str:
@@ -53,14 +55,17 @@ class DirectoryLease:
     def acquire(self, directory: Path, has_lock: bool = False) -> None:
         """Raise ClusterError if the owner runs. One on another host has LEASE_SECONDS to prove that.
 
-        A process that has the lock needs a lease too, because a file system may lack locks on some hosts.
+        A process that has the lock needs a lease too, because a file system may lack locks on some hosts,
+        or keep them local to each host, as with Lustre's localflock.
         """
         prefix = _LOCK_HOLDER_PREFIX if has_lock else ""
         while self._path is None:
             for path in directory.glob(LEASE_PATTERN):
                 with suppress(FileNotFoundError):
                     if not (has_lock and _LOCK_HOLDER_PREFIX in path.name):
-                        _wait_for_expiry(path)
+                        _wait_for_expiry(path, LEASE_SECONDS)
+                    elif _is_recent_remote_lease(path):
+                        _wait_for_expiry(path, LOCK_HOLDER_LEASE_SECONDS)
                     path.unlink()
             path = directory / LEASE_PATTERN.replace("*", prefix + secrets.token_hex(8))
             with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "w") as file:
@@ -89,9 +94,15 @@ class DirectoryLease:
                 self._path.unlink()
 
 
-def _wait_for_expiry(path: Path) -> None:
+def _is_recent_remote_lease(path: Path) -> bool:
+    record, renewal_time = _read_lease(path)
+    _, _, host = record.partition("\n")[0].partition(" on ")
+    return host not in ("", socket.gethostname()) and abs(time.time() - renewal_time / 1e9) < LEASE_SECONDS
+
+
+def _wait_for_expiry(path: Path, timeout: float) -> None:
     """Watch for a renewal instead of comparing the clocks of two hosts."""
-    deadline = time.monotonic() + LEASE_SECONDS
+    deadline = time.monotonic() + timeout
     record, initial_time = _read_lease(path)
     is_running = _is_owner_running(record)
     while is_running is None and time.monotonic() < deadline:
@@ -104,7 +115,8 @@ def _wait_for_expiry(path: Path) -> None:
 
 
 def _read_lease(path: Path) -> tuple[str, int]:
-    with path.open() as file:  # NFS revalidates its cached attributes on open, but not on stat.
+    # NFS revalidates its cached attributes on open, but not on stat.
+    with path.open(errors="replace") as file:
         return file.read(), os.fstat(file.fileno()).st_mtime_ns
 
 
