@@ -107,7 +107,16 @@ def test_jobs_are_replaced_while_the_listing_hangs(site, monkeypatch):
 
 @pytest.mark.parametrize(
     ("reason", "expected_ids"),
-    [("Priority", []), ("PartitionTimeLimit", []), ("QOSMaxJobsPerUserLimit", ["1"]), ("Resources", ["1"])],
+    [
+        ("Priority", []),
+        ("PartitionTimeLimit", []),
+        ("QOSMaxWallDurationPerJobLimit", []),
+        ("AssocGrpCPUMinutesLimit", []),
+        ("AssocGrpCPURunMinutesLimit", ["1"]),
+        ("QOSMaxJobsPerUserLimit", ["1"]),
+        ("Resources", ["1"]),
+        ("Not Running: Not enough free nodes available", ["1"]),
+    ],
 )
 def test_copy_is_given_up_only_if_that_can_start_a_replacement(site, caplog, reason, expected_ids):
     site.reason = reason
@@ -126,6 +135,19 @@ def test_job_whose_submission_timed_out_is_drained_and_cancelled(site):
     assert len(site.members) == 2
     site.controller.close()
     assert not site.members
+
+
+def test_submission_that_has_hung_is_not_repeated_at_once(site):
+    submission_times = []
+
+    def submit_job(script):
+        submission_times.append(site.now)
+        site.now += 120
+        raise ClusterError("timed out after 120 seconds")
+
+    site.submit_job, site.controller._table.target_job_count = submit_job, 3
+    site.advance_clock(10)
+    assert len(submission_times) == 1
 
 
 def test_requeued_job_is_awaited_and_gets_its_whole_walltime(site):

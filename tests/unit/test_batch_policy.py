@@ -123,6 +123,21 @@ def test_qstat_output_is_parsed_despite_a_forgotten_job(monkeypatch):
     assert reports["12"].reason.endswith("exceeded resource walltime, Exit_status=-29")
 
 
+@pytest.mark.parametrize(
+    ("comment", "exit_status", "has_failed"),
+    [
+        ("Job run at Mon Jan 04 on (n1:ncpus=1) and terminated by Scheduler@server", 0, True),
+        ("Job run at Mon Jan 04 on (n1:ncpus=1) and terminated by Scheduler@server", 271, True),
+        ("Job run at Mon Jan 04 on (n1:ncpus=1) and terminated by user@login", 271, False),
+        ("Not Running: Can't preempt enough work to run job and terminated", 0, False),
+    ],
+)
+def test_pbs_preemption_is_a_failure_and_qdel_is_not(monkeypatch, comment, exit_status, has_failed):
+    output = f"Job Id: 1.server\n    job_state = F\n    comment = {comment}\n"
+    set_outputs(monkeypatch, (0, f"{output}    Exit_status = {exit_status}\n", ""))
+    assert PBSScheduler().list_jobs(["1.server"])["1"].has_failed == has_failed
+
+
 def test_qstat_works_without_history_and_reports_an_unreachable_server(monkeypatch):
     commands = set_outputs(
         monkeypatch,

@@ -179,7 +179,7 @@ class JobController:
             try:
                 self._match_target()
             except ClusterError as error:
-                self._next_submission_time = now + self._retry_seconds
+                self._next_submission_time = time.time() + self._retry_seconds
                 self._report_scheduler_error(error)
         if self._drain is None and now >= self._next_drain_time:
             self._drain_due_jobs(bytes_per_job, now)

@@ -21,6 +21,10 @@ MAX_MEMORY_FRACTION = 0.8
 TARGET_MEMORY_FRACTION = 0.5
 """An adaptive cluster grows when its data exceeds the maximum, and shrinks no further than the target."""
 
+_CAPACITY_REASON = re.compile("[Ll]imit|[Rr]esource|Max|Grp|Not enough free nodes")
+_PERMANENT_REASON = re.compile("TimeLimit|Wall|PerJob|(?<!Run)Minutes")
+"""Slurm's limits on a single job or on the total usage, which the end of another job does not lift."""
+
 
 def select_members(status: ClusterStatus, jobs: Collection[Job]) -> list[MemberStatus]:
     keys = {get_job_key(job.job_id) for job in jobs}
@@ -112,7 +116,7 @@ def can_cancellation_help(table: JobTable) -> bool:
     That is not so for a reason such as Priority, and a cluster that lacks a copy cannot write its results.
     """
     reasons = [table.scheduler_error, *(job.reason for job in table.select_jobs(Phase.QUEUED))]
-    return any(re.search("(?<!Time)[Ll]imit|[Rr]esource|Max(?!Wall)|Grp", reason) for reason in reasons)
+    return any(_CAPACITY_REASON.search(text) and not _PERMANENT_REASON.search(text) for text in reasons)
 
 
 @dataclass

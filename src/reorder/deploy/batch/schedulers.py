@@ -17,7 +17,7 @@ COMMAND_TIMEOUT_SECONDS = 120.0
 
 _SLURM_FAILURES = ("BOOT_FAIL", "DEADLINE", "FAILED", "NODE_FAIL", "OUT_OF_MEMORY", "PREEMPTED", "TIMEOUT")
 _SLURM_PHASES = {
-    **dict.fromkeys(("PENDING", "CONFIGURING", "RESV_DEL_HOLD"), Phase.QUEUED),
+    **dict.fromkeys(("PENDING", "CONFIGURING", "EXPEDITING", "RESV_DEL_HOLD"), Phase.QUEUED),
     **dict.fromkeys(("REQUEUED", "REQUEUE_FED", "REQUEUE_HOLD", "SPECIAL_EXIT"), Phase.QUEUED),
     **dict.fromkeys(("COMPLETING", "STAGE_OUT"), Phase.LEAVING),
     **dict.fromkeys((*_SLURM_FAILURES, "CANCELLED", "COMPLETED", "REVOKED"), Phase.ENDED),
@@ -271,12 +271,13 @@ class PBSScheduler(Scheduler):
         state, comment = attributes.get("job_state", ""), attributes.get("comment", "")
         exit_status = int(attributes.get("Exit_status", 0))
         is_deleted = exit_status in _PBS_DELETION_STATUSES
+        is_preempted = "terminated by Scheduler@" in comment
         return JobReport(
             *_PBS_STATES.get(state, (Phase.QUEUED, state)),
             ", ".join(filter(None, [comment, f"Exit_status={exit_status}" if exit_status else ""])),
             parse_clock(attributes.get("resources_used.walltime", "0")),
             parse_clock(attributes.get("Resource_List.walltime", "")),
-            state == "F" and ((exit_status != 0 and not is_deleted) or "preempt" in comment.lower()),
+            state == "F" and ((exit_status != 0 and not is_deleted) or is_preempted),
         )
 
 
