@@ -6,7 +6,7 @@ import logging
 import os
 import threading
 from collections.abc import Callable
-from contextlib import ExitStack, nullcontext
+from contextlib import ExitStack
 from functools import cached_property, reduce
 from pathlib import Path
 from types import TracebackType
@@ -33,13 +33,19 @@ from reorder.driver.frontend.deferred import DeferredBlock
 from reorder.driver.frontend.faults import Fault
 from reorder.driver.frontend.inventory import ArrayRecord, list_arrays
 from reorder.driver.frontend.process_exit import close_at_exit, is_notebook_kernel
-from reorder.driver.frontend.session import Session, activate_session, defer_session, get_session
+from reorder.driver.frontend.session import (
+    Session,
+    activate_session,
+    defer_session,
+    get_session,
+    resolve_session,
+)
 from reorder.driver.frontend.setup_registration import register_setup
 from reorder.driver.frontend.views import decode_views
 from reorder.driver.launch import Register
 from reorder.driver.runahead.controller import RunaheadController
 from reorder.driver.settings import Mode, Settings
-from reorder.errors import ClusterError
+from reorder.errors import SHUTDOWN_MESSAGE, ClusterError
 from reorder.files.selections import make_arrays_durable, prepare_publication, publish_values
 from reorder.notebook.cleanup import install_cell_cleanup
 from reorder.notebook.progress import ProgressBar
@@ -119,9 +125,9 @@ class Client:
             self._connection = read_connection_file(Path(self.address))
             self._resources = resources
             if is_unscaled_batch_cluster(self.address):
-                resources.enter_context(defer_session(lambda: self.session))
+                resources.enter_context(defer_session(self._get_session))
             else:
-                self._attach()
+                activate_session(self._attach())
             # Imported here because nodes and executors import this module, and do not need xarray.
             importlib.import_module("reorder.xarray.arguments")
             resources.callback(importlib.import_module("reorder.xarray").configure_xarray())
@@ -133,9 +139,14 @@ class Client:
     @property
     def session(self) -> Session:
         """The client of a batch cluster without jobs attaches on first use, so that scale can follow it."""
-        if self._session is None and self._is_closed:
+        return self._session or self._get_session()
+
+    def _get_session(self) -> Session:
+        if self._is_closed:
             raise ClusterError("the client is closed")
-        with self._attach_lock if self._session is None else nullcontext():
+        if not os.path.exists(self.address):
+            raise ClusterError(SHUTDOWN_MESSAGE)
+        with self._attach_lock:
             return self._session or self._attach()
 
     def _attach(self) -> Session:
@@ -150,7 +161,6 @@ class Client:
             session.waiter.check_cluster = job_monitor.check_jobs
             self._history = SessionHistory()
             backend.post_call(self._history.attach_to_core, backend.core)
-            activate_session(session)
             if self._settings.runahead:
                 session.runahead = RunaheadController(session)
             resources.callback(install_cell_cleanup(session))
@@ -159,6 +169,7 @@ class Client:
             )
             resources.callback(self._variable_names.close)
             self._resources.enter_context(resources.pop_all())
+        resolve_session(self._get_session, session)
         self._session = session
         self._apply_settings(self._settings)
         if orphan_count := len(session.registers.orphans):
@@ -186,7 +197,7 @@ class Client:
                 )
         self._settings = settings
         if self._session is None:
-            self._resources.enter_context(defer_session(lambda: self.session))
+            self._resources.enter_context(defer_session(self._get_session))
         else:
             self._apply_settings(settings)
             activate_session(self._session)

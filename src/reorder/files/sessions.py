@@ -3,7 +3,7 @@
 from collections.abc import Collection, Iterable
 from contextlib import suppress
 
-from reorder.driver.frontend.session import Session, get_session
+from reorder.driver.frontend.session import Session, get_session, is_session_deferred
 from reorder.errors import ClusterError
 from reorder.files.dependents import materialize_dependents
 
@@ -25,7 +25,7 @@ class WriteBarrier:
         A transaction leaves the launches that are held for forwarding to its own tasks.
         """
         self._sessions = set(sessions)
-        if (current := find_usable_session()) is not None:
+        if not is_session_deferred() and (current := find_usable_session()) is not None:
             self._sessions.add(current)
         for session in self._sessions:
             session.wait_until_observable(except_held=is_transaction)

@@ -28,7 +28,7 @@ from reorder.deploy.batch.state import LIVE_PHASES, Job, JobTable, Phase, format
 from reorder.deploy.directories import CONNECTION_FILE_NAME, create_private_directory
 from reorder.deploy.local import list_inherited_modules
 from reorder.deploy.resources import check_count, parse_size
-from reorder.driver.frontend.session import Session, get_session, notify_shutdown
+from reorder.driver.frontend.session import Session, get_session, is_session_deferred, notify_shutdown
 from reorder.errors import ClusterError
 from reorder.notebook.markup import format_bytes, render_card, render_fields, render_table
 from reorder.protocol.coordination import ClusterStatus
@@ -286,6 +286,8 @@ class BatchCluster:
         return read_job_table(self.address) or JobTable()
 
     def _find_session(self) -> Session | None:
+        if is_session_deferred():
+            return None
         with suppress(ClusterError):
             if (session := get_session()).is_usable and session.channel.coordinators == self._coordinators:
                 return session

@@ -460,16 +460,22 @@ _open_sessions: list[Session | Callable[[], Session]] = []
 @contextmanager
 def defer_session(attach_client: Callable[[], Session]) -> Iterator[None]:
     """Like activate_session, for the session that attach_client returns. It is called on first use."""
-    _open_sessions.append(attach_client)
+    activate_session(attach_client)
     try:
         yield
     finally:
-        _open_sessions.remove(attach_client)
+        if attach_client in _open_sessions:
+            _open_sessions.remove(attach_client)
 
 
-def activate_session(session: Session) -> None:
+def resolve_session(attach_client: Callable[[], Session], session: Session) -> None:
+    """Give session the position of attach_client, so that a client that connected later stays current."""
+    _open_sessions[:] = [session if other == attach_client else other for other in _open_sessions]
+
+
+def activate_session(session: Session | Callable[[], Session]) -> None:
     """Make session the one that new arrays belong to, until it closes."""
-    _open_sessions[:] = [*(other for other in _open_sessions if other is not session), session]
+    _open_sessions[:] = [*(other for other in _open_sessions if other != session), session]
 
 
 def notify_shutdown(coordinators: list[str]) -> None:
@@ -477,6 +483,11 @@ def notify_shutdown(coordinators: list[str]) -> None:
     for session in _open_sessions:
         if not callable(session) and session.channel.coordinators == coordinators:
             session.channel.stop(ClusterError(SHUTDOWN_MESSAGE))
+
+
+def is_session_deferred() -> bool:
+    """Return whether get_session would attach a client, which can wait for queued batch jobs."""
+    return bool(_open_sessions) and callable(_open_sessions[-1])
 
 
 def get_session() -> Session:

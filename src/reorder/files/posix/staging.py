@@ -22,7 +22,7 @@ from typing import NamedTuple
 import xxhash
 
 from reorder.driver.entry import EntryState
-from reorder.driver.frontend.session import get_session
+from reorder.driver.frontend.session import get_session, is_session_deferred
 from reorder.durability import sync_ancestors, sync_path
 from reorder.errors import ClusterError
 from reorder.files.chunk_files import FileWrite, make_conflict_error
@@ -229,6 +229,8 @@ class Attempt:
 
     def retain_until_commit(self) -> None:
         """Keep the staging directory while a node loss can replay the launch that wrote to it."""
+        if is_session_deferred():
+            return
         try:
             (session := get_session()).check_open()
         except ClusterError:
