@@ -112,15 +112,6 @@ class Channel:
             if self.fatal_error is not None or self.seconds_without_quorum > timeout:
                 return
 
-    def wait_for_entry(self, entry: Entry, timeout: float) -> None:
-        """Return once entry is complete, an error is pending, or timeout seconds have passed."""
-        self._backend.wait_until(
-            lambda: (
-                entry.state >= EntryState.COMPLETE or self.failure is not None or self.fatal_error is not None
-            ),
-            timeout,
-        )
-
     def inspect_core(self, function: Callable[[DriverCore], Result]) -> Result:
         """Return function(core), called on the I/O thread so that the state cannot change meanwhile."""
         results: list[Result] = []

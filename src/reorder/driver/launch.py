@@ -83,6 +83,9 @@ class Value(Struct, eq=False, gc=False):
             map(is_recomputed, iterate_nodes(self.expression))
         )
 
+    def replace_expression(self, expression: Expression, is_write: bool = False) -> "Value":
+        return Value(expression, self.tiles, self.origin, self.views, is_write or self.is_written)
+
 
 class Register:
     """The storage of an array, which all its views share. Dropping the last reference frees its versions."""
@@ -354,7 +357,4 @@ class Launch:
 
         Without is_write, expression is another form of the same elements.
         """
-        old = register.get_value()
-        self.writes.append(
-            (register, Value(expression, old.tiles, old.origin, old.views, is_write or old.is_written))
-        )
+        self.writes.append((register, register.get_value().replace_expression(expression, is_write)))

@@ -49,12 +49,13 @@ def make_mismatch_error(site: Site) -> RuntimeError:
     )
 
 
+def _is_cached_function(value: Any) -> bool:
+    return type(value) is CACHED_FUNCTION_TYPE and type(getattr(value, "__wrapped__", None)) is FunctionType
+
+
 def is_cached_getter(value: Any) -> bool:
     """Return whether value is a cached function without parameters, such as one that returns settings."""
-    if (
-        type(value) is not CACHED_FUNCTION_TYPE
-        or type(getattr(value, "__wrapped__", None)) is not FunctionType
-    ):
+    if not _is_cached_function(value):
         return False
     code = value.__wrapped__.__code__
     is_variadic = code.co_flags & (CO_VARARGS | CO_VARKEYWORDS)
@@ -71,10 +72,7 @@ def write_cached_result(getter: Any, value: Any) -> None:
 
 def has_cached_tables(value: Any) -> bool:
     """Return whether value is a cached function with parameters whose entries can be written."""
-    is_cached = (
-        type(value) is CACHED_FUNCTION_TYPE and type(getattr(value, "__wrapped__", None)) is FunctionType
-    )
-    return is_cached and not (value.__wrapped__.__closure__ or is_cached_getter(value))
+    return _is_cached_function(value) and not (value.__wrapped__.__closure__ or is_cached_getter(value))
 
 
 def read_cached_tables(function: Any) -> list[Entry]:

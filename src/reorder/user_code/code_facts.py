@@ -74,6 +74,15 @@ def _is_added_builtin(name: str) -> bool:
     return name not in _STANDARD_BUILTINS and name in vars(builtins) and not name.startswith("_")
 
 
+def read_cells(function: FunctionType) -> dict[int, Any]:
+    """Return the contents of the cells of the closure, by index."""
+    values = {}
+    for index, cell in enumerate(function.__closure__ or ()):
+        with suppress(ValueError):  # The cell is empty.
+            values[index] = cell.cell_contents
+    return values
+
+
 def get_function_state(function: FunctionType, facts: CodeFacts) -> tuple[Any, ...]:
     """Return the attributes, globals, cell contents and used submodules of function.
 
@@ -84,10 +93,7 @@ def get_function_state(function: FunctionType, facts: CodeFacts) -> tuple[Any, .
     for name in facts.global_names:
         if name not in namespace and _is_added_builtin(name) and is_user_code(function):
             global_values[name] = vars(builtins)[name]
-    cell_values = {}
-    for index, cell in enumerate(function.__closure__ or ()):
-        with suppress(ValueError):  # The cell is empty.
-            cell_values[index] = cell.cell_contents
+    cell_values = read_cells(function)
     defaults = {
         "__name__": code.co_name,
         "__qualname__": code.co_qualname,
@@ -113,9 +119,8 @@ def get_function_state(function: FunctionType, facts: CodeFacts) -> tuple[Any, .
 def copy_function(function: FunctionType) -> FunctionType:
     """Return a shallow copy whose closure variables keep their present values."""
     cells = list(function.__closure__ or ())
-    for index, cell in enumerate(cells):
-        with suppress(ValueError):  # The cell is empty.
-            cells[index] = CellType(cell.cell_contents)
+    for index, value in read_cells(function).items():
+        cells[index] = CellType(value)
     copy = FunctionType(
         function.__code__,
         function.__globals__,

@@ -9,7 +9,6 @@ import pickle
 import re
 import sys
 from collections.abc import Callable, Collection, Iterable, Iterator
-from contextlib import suppress
 from functools import cached_property, partial, reduce
 from importlib import import_module
 from types import FunctionType, ModuleType
@@ -25,7 +24,7 @@ from xxhash import xxh3_128_intdigest
 
 from reorder.user_code.cache_entries import fill_cache, select_sent_entries
 from reorder.user_code.captures import check_capturable
-from reorder.user_code.code_facts import analyze_code, get_function_state
+from reorder.user_code.code_facts import analyze_code, get_function_state, read_cells
 from reorder.user_code.code_loading import create_function, set_function_state
 from reorder.user_code.handles import is_assigned_by_program, list_contents
 from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE
@@ -265,13 +264,9 @@ def _get_member(owner: Any, name: str) -> Any:
     return getattr(owner, "__dict__", {}).get(name, _ABSENT)
 
 
-def _read_cells(function: object) -> dict[str, Any]:
-    values = {}
-    if type(function) is FunctionType:
-        for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
-            with suppress(ValueError):  # The cell is empty.
-                values[_CELL_PREFIX + name] = cell.cell_contents
-    return values
+def _read_cells(function: Any) -> dict[str, Any]:
+    values = read_cells(function) if type(function) is FunctionType else {}
+    return {_CELL_PREFIX + function.__code__.co_freevars[index]: value for index, value in values.items()}
 
 
 def _find_owner(module: ModuleType, path: tuple[str, ...]) -> Any:

@@ -12,17 +12,8 @@ from typing import Any
 from reorder.user_code.code_loading import load_separately
 from reorder.user_code.function_keys import NUMBER_TYPES
 from reorder.user_code.purity import ADAPTER_ATTRIBUTE
+from reorder.user_code.reductions import PickledCall
 from reorder.user_code.substitutes import substitute_nan
-
-
-class _NumberBinding:
-    """Pickles as a call of _load_with_numbers."""
-
-    def __init__(self, data: bytes, numbers: list[Any]) -> None:
-        self._arguments = (data, numbers)
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return _load_with_numbers, self._arguments
 
 
 def split_numbers(function: object) -> tuple[object, list[Any]]:
@@ -38,7 +29,7 @@ def split_numbers(function: object) -> tuple[object, list[Any]]:
 
 def bind_numbers(data: bytes, numbers: list[Any]) -> bytes:
     """Return the pickle of the argument of split_numbers, given the pickle of its first result."""
-    return pickle.dumps(_NumberBinding(data, list(map(substitute_nan, numbers))), protocol=5)
+    return pickle.dumps(PickledCall(_load_with_numbers, data, list(map(substitute_nan, numbers))), protocol=5)
 
 
 def load_functions(pickles: Iterable[bytes]) -> list[Any]:

@@ -281,15 +281,17 @@ class PackageState:
     def assign_for_task(self, pickles: tuple[bytes, bytes]) -> None:
         """pickles is Assignments.per_task. Call this in the task's context."""
         self._is_task_running, self._expectations = True, []
-        for write in _load_writes(pickles[0]) + _load_writes(pickles[1]):
+        self._apply_assignments(pickles, self._task_assignment_undos, [])
+
+    def _apply_assignments(self, pickles: tuple[bytes, ...], undos: list[_Write], tokens: list[Any]) -> None:
+        """Append to undos, and to tokens for each context variable, also if a later write raises."""
+        for write in [item for data in pickles for item in _load_writes(data)]:
             if type(write.value) is ExpectedValue:
                 self._expectations.append(write)
             elif type(write.value) is not ContextValue:
-                self._task_assignment_undos.append(write.apply_write())
-            elif (
-                write.key is not None and type(variable := _read_member(write.owner, write.key)) is ContextVar
-            ):
-                variable.set(write.value.value)
+                undos.append(write.apply_write())
+            elif type(variable := _read_member(write.owner, write.key or "")) is ContextVar:
+                tokens.append(variable.set(write.value.value))
 
     def check_large_values(self) -> None:
         """Raise if the task has used a value that was not sent, and that differs from the client's."""
@@ -304,16 +306,10 @@ class PackageState:
     def replace_assignments(self, pickles: tuple[bytes, ...]) -> Iterator[None]:
         """Apply pickles in place of the assignments of the last function, while a file's reader runs."""
         current = reversed(self._assignment_undos + self._task_assignment_undos)
-        undos, variables = list(map(_Write.apply_write, current)), []
+        undos, variables = list(map(_Write.apply_write, current)), list[Any]()
         expectations, self._expectations = self._expectations, []
         try:
-            for write in [item for data in pickles for item in _load_writes(data)]:
-                if type(write.value) is ExpectedValue:
-                    self._expectations.append(write)
-                elif type(write.value) is not ContextValue:
-                    undos.append(write.apply_write())
-                elif type(variable := _read_member(write.owner, write.key or "")) is ContextVar:
-                    variables.append(variable.set(write.value.value))
+            self._apply_assignments(pickles, undos, variables)
             yield
             self.check_large_values()
         finally:

@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from reorder.user_code.classification import CodeManifest, get_accessor
+from reorder.user_code.code_facts import read_cells
 from reorder.user_code.named_callables import NAMED_CALLABLE_TYPES
 from reorder.user_code.object_graph import get_attribute_dictionary
 from reorder.user_code.package_code import find_literal_constants
@@ -194,11 +195,7 @@ class PlatformWatch:
                 self._unused_methods[key].append(((module_name, name), namespace))
 
     def _follow_function(self, function: FunctionType) -> None:
-        for cell in function.__closure__ or ():
-            try:
-                self._pending += filter(callable, [cell.cell_contents])
-            except ValueError:  # The cell is empty.
-                continue
+        self._pending += filter(callable, read_cells(function).values())
         module_name = str(function.__globals__.get("__name__"))
         if get_package_name(module_name) not in self._packages or module_name not in sys.modules:
             return

@@ -21,6 +21,7 @@ from typing import Any
 import numpy as np
 
 from reorder.user_code.cache_entries import list_plain_data
+from reorder.user_code.code_facts import read_cells
 from reorder.user_code.object_graph import SCALAR_TYPES
 from reorder.user_code.reductions import PickledCall
 from reorder.user_code.set_layout import create_frozenset, fill_in_order
@@ -127,14 +128,12 @@ def _list_identity_operands(code: CodeType) -> list[list[str]]:
 
 def has_exact_set_test(function: FunctionType) -> bool:
     """Return whether function may test "type(value) is set", which a subclass cannot satisfy."""
-    for names in _list_identity_operands(function.__code__):
+    for names in _list_identity_operands(code := function.__code__):
+        cells = {code.co_freevars[index]: value for index, value in read_cells(function).items()}
         try:
-            cell = dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)).get(
-                names[0]
-            )
-            value = cell.cell_contents if cell else ChainMap(function.__globals__, vars(builtins))[names[0]]
+            value = ChainMap(cells, function.__globals__, vars(builtins))[names[0]]
             value = reduce(getattr_static, names[1:], value)
-        except (AttributeError, LookupError, ValueError):  # Only the call determines the operand.
+        except (AttributeError, LookupError):  # Only the call determines the operand.
             return True
         if value is set or value is frozenset or isdatadescriptor(value):
             return True

@@ -15,7 +15,7 @@ from functools import partial
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
-from reorder.driver.call_site import get_source_name
+from reorder.driver.call_site import escape_surrogates, get_source_name
 from reorder.driver.launch import Origin, Value
 from reorder.errors import ClusterError
 from reorder.primitives.expressions import Expression, Stored, iterate_leaves, migrate_expressions
@@ -154,18 +154,14 @@ def _encode_value(value: Value, is_durable: bool, payloads: dict[str, Payload]) 
     origin = replace(value.origin, filename=get_source_name(value.origin.filename))
     fields = (
         origin.launch_index,
-        _escape_text(origin.operation),
+        escape_surrogates(origin.operation),
         _encode_filename(origin.filename),
         origin.lineno,
     )
     body = msgpack.encode(
         (value.expression, value.tiles, fields, value.views), enc_hook=partial(_encode_payload, payloads)
     )
-    return Binding(_escape_text(origin.label), _wrap_body(body), is_durable, value.is_recomputed)
-
-
-def _escape_text(text: str) -> str:
-    return text.encode(errors="backslashreplace").decode()
+    return Binding(escape_surrogates(origin.label), _wrap_body(body), is_durable, value.is_recomputed)
 
 
 def _encode_filename(filename: str) -> bytes:

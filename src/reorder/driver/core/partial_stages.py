@@ -5,7 +5,7 @@ its inputs where the original did.
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import reduce
 from itertools import pairwise
 from math import prod
@@ -156,14 +156,19 @@ def count_tiles(original: Stage, derived: Stage) -> int:
     return -(-original.loop.tile_count * nbytes // version.nbytes)
 
 
+def replace_versions(node: Expression, get_replacement: Callable[[Version], Expression | None]) -> Expression:
+    if type(node) is Stored:
+        return get_replacement(node.version) or node
+    old = node.get_children()
+    new = tuple([replace_versions(child, get_replacement) for child in old])
+    return node if new == old else node.replace_children(new)
+
+
 def substitute_versions(stage: Stage, replacements: Mapping[Version, Version]) -> Stage:
     """Return stage with each input and output that is a key of replacements replaced."""
 
     def substitute(expression: Expression) -> Expression:
-        if type(expression) is Stored:
-            return Stored(replacements.get(expression.version, expression.version))
-        children = expression.get_children()
-        return expression.replace_children(tuple(map(substitute, children))) if children else expression
+        return replace_versions(expression, lambda version: Stored(replacements.get(version, version)))
 
     return replace(
         stage,

@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from reorder.driver.entry import Entry, EntryState, Failure, Load
+from reorder.driver.entry import Entry, EntryState, Load
 from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.fault_errors import build_task_error, make_task_faults
 from reorder.driver.frontend.faults import Fault, describe_fault
@@ -88,9 +88,6 @@ def _collect_task_faults(session: FrontEnd, entry: Entry) -> tuple[list[TaskFaul
     """Return the faults of the tiles, or the fault that stopped the launch."""
     outcomes: list[tuple[list[TaskFault], TaskFault | None]] = []
 
-    def is_own_failure(failure: Failure) -> bool:
-        return failure.entry is entry and isinstance(failure.cause, TaskFault)
-
     def collect_outcome() -> bool:
         """Runs on the I/O thread, where no new epoch can reset entry meanwhile."""
         failure = session.channel.failure
@@ -102,7 +99,7 @@ def _collect_task_faults(session: FrontEnd, entry: Entry) -> tuple[list[TaskFaul
 
     try:
         session.queue.submit_unconfirmed_entry(entry)
-        session.waiter.wait_until(collect_outcome, is_own_failure)
+        session.waiter.wait_until(collect_outcome, entry)
     finally:
         session.queue.withdraw_entry()
     return outcomes[0]

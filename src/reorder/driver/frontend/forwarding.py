@@ -16,8 +16,9 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from reorder.driver.call_site import CallerState
+from reorder.driver.core.partial_stages import replace_versions
 from reorder.driver.core.requests import SyncLevel
-from reorder.driver.entry import Entry, EntryState, Failure, Load
+from reorder.driver.entry import Entry, EntryState, Load
 from reorder.driver.frontend.atomic import Step, apply_steps
 from reorder.driver.frontend.batch import LogRecord, build_entry, make_log_record
 from reorder.driver.frontend.cache_planning import CacheItem
@@ -27,7 +28,6 @@ from reorder.driver.frontend.forwarding_plan import (
     LaunchPlan,
     assemble_producer_results,
     make_launch_plan,
-    replace_versions,
 )
 from reorder.driver.frontend.registers import FORWARDED_PREFIX
 from reorder.driver.frontend.result_cache import ResultCache
@@ -38,7 +38,7 @@ from reorder.primitives.expressions import Stored, get_versions
 from reorder.primitives.recomputation import RECORDED_CHANNEL, FirstRun, get_recorded_serial
 from reorder.primitives.stage import Stage, count_peak_bytes, encode_inline, make_decoder
 from reorder.protocol.identifiers import VersionSerial
-from reorder.protocol.messages import FIRST_TASK_KEY, STREAM_CHANNELS, TaskFault, TaskOutput
+from reorder.protocol.messages import FIRST_TASK_KEY, STREAM_CHANNELS, TaskOutput
 
 MAX_PRODUCERS = 16
 MAX_PAYLOAD_BYTES = 4 << 20
@@ -319,9 +319,6 @@ class Forwarder:
         is_stalled = _watch_progress(entry, queue.backend.get_time) if may_stall else bool
         outcomes: list[tuple[list[TaskOutput], float]] = []
 
-        def is_own_failure(failure: Failure) -> bool:
-            return failure.entry is entry and isinstance(failure.cause, TaskFault)
-
         def collect_outcome() -> bool:
             """Runs on the I/O thread, where no new epoch can reset entry meanwhile."""
             if entry.state == EntryState.COMPLETE:
@@ -330,7 +327,7 @@ class Forwarder:
 
         try:
             queue.submit_unconfirmed_entry(entry)
-            self._session.waiter.wait_until(collect_outcome, is_own_failure)
+            self._session.waiter.wait_until(collect_outcome, entry)
             if outcomes:
                 queue.confirm_launch(launch, entry, is_counted=False)
         finally:
@@ -346,16 +343,7 @@ class Forwarder:
             return (register := result.registers.get(version.serial)) and register.get_value().expression
 
         writes = [
-            (
-                register,
-                Value(
-                    replace_versions(value.expression, find_value),
-                    value.tiles,
-                    value.origin,
-                    value.views,
-                    value.is_written,
-                ),
-            )
+            (register, value.replace_expression(replace_versions(value.expression, find_value)))
             for register, value in launch.writes
         ]
         adopted = _make_adopted_record(record, launch.stages, result)

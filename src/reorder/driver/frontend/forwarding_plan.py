@@ -14,6 +14,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from reorder.driver.core.partial_stages import replace_versions
 from reorder.driver.launch import Launch
 from reorder.primitives.execution import get_user_manifest
 from reorder.primitives.expressions import (
@@ -72,14 +73,6 @@ def make_launch_plan(launch: Launch, environments: Iterable[Environment]) -> Lau
 
 def _remove_id(version: Version) -> Expression:
     return Stored(replace(version, id=NO_VERSION_ID))
-
-
-def replace_versions(node: Expression, get_replacement: Callable[[Version], Expression | None]) -> Expression:
-    if type(node) is Stored:
-        return get_replacement(node.version) or node
-    old = node.get_children()
-    new = tuple([replace_versions(child, get_replacement) for child in old])
-    return node if new == old else node.replace_children(new)
 
 
 def _get_digest_serial(node: Expression) -> int | None:

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.driver.frontend.faults import MAP_OPERATION
+from reorder.driver.frontend.result_collection import collect_results
 from reorder.driver.frontend.session import Session, get_session
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.exceptions import break_reference_cycles, decode_exception, load_in_client
@@ -83,19 +84,15 @@ def map_items(
     pickled_items = [item.data for item in packed_items]
     if not pickled_items:
         return []
-    release = session.queue.output_release
-    with session.lock:
-        try:
-            with session.begin_launch(operation, side_effects=side_effects, wait=True) as launch:
-                release.result_origin, release.results = launch.origin, []
-                operands = _upload_items(launch, kernel, pickled_items)
-                loop = launch.plan_loop((((1, len(pickled_items)),),), operands, per_tile=True)
-                output = OutputSpec((len(pickled_items),), np.dtype(bool), (AxisMap(0),))
-                launch.add_stage(loop, kernel, operands, [output], per_tile=True)
-            session.wait_until_observable()
-            pickled_results = release.results
-        finally:
-            release.result_origin, release.results = None, []
+
+    def run_launch(begin_launch: Callable[..., Launch]) -> None:
+        with begin_launch(side_effects=side_effects) as launch:
+            operands = _upload_items(launch, kernel, pickled_items)
+            loop = launch.plan_loop((((1, len(pickled_items)),),), operands, per_tile=True)
+            output = OutputSpec((len(pickled_items),), np.dtype(bool), (AxisMap(0),))
+            launch.add_stage(loop, kernel, operands, [output], per_tile=True)
+
+    pickled_results = collect_results(session, operation, run_launch)
     results: dict[int, Result] = {}
     while pickled_results:  # Each pickle is freed once it is loaded.
         index, results[index], states = decode_result(pickled_results.pop())

@@ -13,8 +13,8 @@ from math import prod
 import numpy as np
 from msgspec.structs import replace
 
-from reorder.driver.frontend.forwarding_plan import replace_versions
-from reorder.driver.launch import Launch, OutputSpec, Value
+from reorder.driver.core.partial_stages import replace_versions
+from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.buffers import iterate_slabs, make_region_view, plan_buffer_loop
 from reorder.primitives.expressions import (
     Concatenate,
@@ -115,16 +115,7 @@ class PassPlanner:
             self.stage_indices += [index] * (len(launch.stages) - len(self.stage_indices))
         if any(version in self._joined for _, value in launch.writes for version in value.versions):
             launch.writes = [
-                (
-                    register,
-                    Value(
-                        self.replace_joined(value.expression),
-                        value.tiles,
-                        value.origin,
-                        value.views,
-                        value.is_written,
-                    ),
-                )
+                (register, value.replace_expression(self.replace_joined(value.expression)))
                 for register, value in launch.writes
             ]
 

@@ -10,6 +10,7 @@ from typing import Any
 from weakref import getweakrefs, ref
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from reorder.driver.launch import Register, Value
 
@@ -115,10 +116,7 @@ class ViewTracker:
             ):
                 views = _encode_roots(list((register.view_references or {}).values()))
                 if views is not None and views != value.views:
-                    yield (
-                        register,
-                        Value(value.expression, value.tiles, value.origin, views, value.is_written),
-                    )
+                    yield register, replace(value, views=views)
             del self._changed[key]
 
 

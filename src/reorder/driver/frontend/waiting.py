@@ -6,13 +6,14 @@ from typing import Protocol
 
 from reorder.driver.channel import WAIT_SLICE_SECONDS
 from reorder.driver.core.requests import SyncLevel, SyncRequest
-from reorder.driver.entry import Entry, EntryState, Failure
+from reorder.driver.entry import Entry, EntryState
 from reorder.driver.frontend.error_delivery import ErrorDelivery
 from reorder.driver.frontend.faults import FaultHistory
 from reorder.driver.frontend.rollback import roll_back
 from reorder.driver.frontend.submission import LaunchQueue
 from reorder.errors import ClusterError, LaunchCancelledError
 from reorder.primitives.exceptions import break_reference_cycles
+from reorder.protocol.messages import TaskFault
 
 
 class WaitObserver(Protocol):
@@ -33,12 +34,10 @@ class Waiter:
         """Called several times a second during a long wait, which it can end through the channel."""
         self.delivery = ErrorDelivery()
 
-    def wait_until(
-        self, predicate: Callable[[], bool], is_expected: Callable[[Failure], bool] | None = None
-    ) -> None:
+    def wait_until(self, predicate: Callable[[], bool], failing_entry: Entry | None = None) -> None:
         """Block until predicate holds after all commands so far. The I/O thread evaluates it.
 
-        A failure for which is_expected holds also ends the wait, but is left to the caller.
+        A TaskFault of failing_entry also ends the wait, but is left to the caller.
         """
         channel, backend = self._queue.channel, self._queue.backend
         timeout = channel.settings.recovery_timeout
@@ -63,7 +62,9 @@ class Waiter:
             if self.observer is not None:
                 self.observer.finish()
         channel.check_running()
-        if (failure := channel.failure) is not None and not (is_expected and is_expected(failure)):
+        if (failure := channel.failure) is not None:
+            if failing_entry and failure.entry is failing_entry and isinstance(failure.cause, TaskFault):
+                return
             try:
                 raise break_reference_cycles(roll_back(self._queue, self._history, self.delivery, failure))
             except BaseException as error:
