@@ -12,6 +12,7 @@ import scipy.sparse
 import xarray as xr
 
 import reorder as ro
+from reorder.primitives.items import pack_items
 from tests.integration.test_object_graph import LOCATIONS
 from tests.integration.test_object_graph import define_program as define_program
 from tests.integration.test_user_modules import write_module as write_module
@@ -83,6 +84,38 @@ def test_a_parameter_that_is_varied_and_restored_raises(client):
     parameters = {"albedo": 0.3, "emissivity": 0.6}
     with expect_refusal("parameters"):
         ro.map(lambda _: sum(parameters.values()), vary_parameters())
+
+
+@pytest.mark.parametrize(
+    "iterator",
+    [
+        "(FIELD.fill(value) for value in VALUES)",
+        "(VIEW.fill(value) for value in VALUES)",
+        "map(VIEW.fill, VALUES)",
+        "map(lambda value: Writer().write_value(value), VALUES)",
+        "(globals()['FI' + 'ELD'].fill(value) for value in VALUES)",
+    ],
+)
+def test_a_late_change_in_place_that_is_undone_raises(client, define_program, iterator):
+    source = f"""
+        FIELD, VALUES = np.zeros(4), [0] * 100 + [1, 0]
+        VIEW = FIELD[:2]
+        class Writer:
+            def write_value(self, value): VIEW[0] = value
+        def create_iterator(): return {iterator}
+        def function(_): return FIELD[0]
+    """
+    program = define_program(source, "script")
+    with expect_refusal("FIELD"):
+        ro.map(program.function, program.create_iterator())
+
+
+def test_a_variable_that_the_iterator_cannot_reach_is_not_compared_at_each_item(client, monkeypatch):
+    get_state, states = pd.DataFrame.__getstate__, []
+    frame = pd.DataFrame({"name": ["a", "b"]})
+    monkeypatch.setattr(pd.DataFrame, "__getstate__", lambda self: states.append(0) or get_state(self))
+    pack_items(lambda _: len(frame), (str(index) for index in range(100)))
+    assert 0 < len(states) < 10
 
 
 def test_an_attribute_that_is_assigned_late_and_restored_raises(client):

@@ -51,12 +51,12 @@ def pack_items(
     """Return the kernel and the items. Both are pickled again if they turn out to have data in common."""
     shared, values, pickled_items = SharedObjects(), [], []
     watch, can_run_code = None, _can_run_code(items)
-    for item in items:  # An iterator may change an item after it has yielded it.
+    for item in (iterator := iter(items)):  # An iterator may change an item after it has yielded it.
         values.append(item)
         shared_count = len(shared.values)
         pickled_items.append(pickle_item(item, shared))
         if can_run_code:
-            watch = watch or IteratorWatch(function)
+            watch = watch or IteratorWatch(function, (items, iterator))
             watch.check_item(shared.values[shared_count:])
     if watch:
         watch.check_final_state()

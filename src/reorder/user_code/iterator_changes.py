@@ -4,6 +4,7 @@ All calls get the state after the last item, as with list(items). This compariso
 result and an error. See journal/decisions/closed-list-items.md.
 """
 
+import gc
 import os
 import pickle
 import posix
@@ -22,7 +23,7 @@ from xxhash import xxh3_128
 
 from reorder.user_code.captures import check_capturable
 from reorder.user_code.client_settings import _is_sent
-from reorder.user_code.code_facts import analyze_code
+from reorder.user_code.code_facts import analyze_code, get_function_state
 from reorder.user_code.code_pickling import LOCK_CONSTRUCTORS
 from reorder.user_code.computed_names import looks_up_globals, select_script_globals
 from reorder.user_code.library_caches import reduce_without_caches
@@ -102,6 +103,34 @@ class _DigestPickler(cloudpickle.Pickler):  # type: ignore[misc]
         return reduce_without_caches(value) if reduction is NotImplemented else reduction
 
 
+def _list_code_members(code: Any) -> list[Any]:
+    if type(code) is not FunctionType:
+        return [*vars(code).values(), *getattr(code, "__bases__", ())] if is_user_code(code) else []
+    if not is_user_code(code):
+        return [code.__closure__]
+    facts = analyze_code(code.__code__, code.__code__.co_filename)
+    imported_names = find_imported_names(code.__code__, code.__globals__.get("__package__"))
+    namespace = code.__globals__ if looks_up_globals(facts) else None
+    return [*get_function_state(code, facts), *map(sys.modules.get, imported_names), namespace]
+
+
+def _find_parts(root: object, follows_code: bool) -> dict[int, Any]:
+    """Return by id the objects that root reaches, except scalars, tuples and dtypes."""
+    pending: list[Any] = [root]
+    parts: dict[int, Any] = {}
+    while pending:
+        value = pending.pop()
+        if type(value) in SCALAR_TYPES or id(value) in parts or issubclass(type(value), np.dtype):
+            continue
+        if not follows_code and (is_code(value) or _is_plain_instance(value)):
+            continue  # Its variables have their own snapshots.
+        parts[id(value)] = value
+        pending += _list_code_members(value) if is_code(value) else gc.get_referents(value)
+        if issubclass(type(value), np.ndarray):
+            pending += [value.base, *(np.asarray(value).flat if value.dtype.hasobject else ())]
+    return {key: part for key, part in parts.items() if type(part) is not tuple}
+
+
 class _Variable(NamedTuple):
     holder: Any
     """A namespace, a cell, or a function whose attribute is name."""
@@ -121,6 +150,8 @@ class _Snapshot(NamedTuple):
     variable: _Variable
     value: Any
     digest: bytes
+    is_exposed: bool
+    """The iterator can reach a part of value, and so change it in place."""
 
 
 def _read_settings() -> dict[str, Any]:
@@ -136,7 +167,9 @@ def _read_settings() -> dict[str, Any]:
 class IteratorWatch:
     """Create it when the first item has been yielded."""
 
-    def __init__(self, function: object) -> None:
+    def __init__(self, function: object, iterator: object) -> None:
+        self._iterator_parts: dict[int, Any] | None = _find_parts(iterator, follows_code=True)
+        """None after the first item, when a new variable may hold what the iterator has created since."""
         self._settings = copy_nested(_read_settings())
         self._snapshots: dict[tuple[int, str], _Snapshot] = {}
         self._visited: dict[int, Any] = {}
@@ -152,8 +185,7 @@ class IteratorWatch:
         """Call this for each item, with the code that no earlier item holds."""
         self._check_settings()
         for snapshot in self._snapshots.values():
-            is_mutable = not (type(snapshot.value) in SCALAR_TYPES or is_code(snapshot.value))
-            if is_mutable or snapshot.variable.read_value() is not snapshot.value:
+            if snapshot.is_exposed or snapshot.variable.read_value() is not snapshot.value:
                 self._check_variable(snapshot)
         self._pending += new_code
         while self._pending:
@@ -165,6 +197,7 @@ class IteratorWatch:
                 for name in self._select_attributes(owner) - watched_names:
                     watched_names.add(name)
                     self._watch_variable(_Variable(vars(owner), name))
+        self._iterator_parts = None
 
     def check_final_state(self) -> None:
         self._check_settings()
@@ -205,7 +238,9 @@ class IteratorWatch:
     def _watch_variable(self, variable: _Variable) -> None:
         if (key := (id(variable.holder), variable.name)) not in self._snapshots:
             pickler = _DigestPickler(value := variable.read_value(), self._lazy_variables)
-            self._snapshots[key] = _Snapshot(variable, value, pickler.digest)
+            parts, reached = _find_parts(value, follows_code=False), self._iterator_parts
+            is_exposed = bool(parts if reached is None else parts.keys() & reached.keys())
+            self._snapshots[key] = _Snapshot(variable, value, pickler.digest, is_exposed)
             self._pending += pickler.references
 
     def _visit_owner(self, owner: Any) -> None:
