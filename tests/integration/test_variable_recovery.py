@@ -150,11 +150,12 @@ def test_write_to_an_unnamed_lazy_copy_leaves_the_opened_variable_unchanged(addr
     xr.Dataset({"tas": ("x", np.arange(4.0))}).to_netcdf(path)
     with start_kernel(address) as run_cell:
         run_cell(
-            f"unnamed = [xr.open_dataset({str(path)!r}, chunks={{'x': 2}})]\n"
-            "head = unnamed[0].tas[:2]; client.sync()"
+            f"ds = xr.open_dataset({str(path)!r}, chunks={{'x': 2}}).assign(step=('y', ro.arange(2)))\n"
+            "tas = ds.tas.transpose('x'); assert tas.data.register is ds.tas.data.register"
         )
+        run_cell("with client: ds.step.data += 1; client.sync(); raise KeyboardInterrupt", status="error")
     with ro.connect(address) as client:
-        head = client.recover_variables()["head"]
-        (base,) = (array for array in client.recover_arrays().values() if array.size == 4)
+        (tas,) = client.recover_variables().values()
+        base, *_ = (array for array in client.recover_arrays().values() if array.size == 4)
         base[...] = -1
-        assert head.values.tolist() == [0, 1]
+        assert tas.values.tolist() == [0, 1, 2, 3]
