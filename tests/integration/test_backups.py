@@ -163,3 +163,23 @@ def test_restore_from_read_only_storage_gives_private_writable_files(tmp_path, b
     assert invoke_restore(backup_directory, tmp_path / "data").exit_code == 0
     modes = [(tmp_path / "data" / name).stat().st_mode & 0o777 for name in ("connection.json", "node-0")]
     assert modes == [0o600, 0o700]
+
+
+@pytest.mark.long
+def test_reused_history_id_does_not_let_a_host_undo_the_restore(tmp_path):
+    def restore_servers(*names):
+        for name in names:
+            shutil.rmtree(target := tmp_path / "data" / name)
+            assert invoke_restore(tmp_path / "backup" / name, target, "--history-id", "reused").exit_code == 0
+
+    with start_cluster(tmp_path / "backup") as cluster:
+        publish_range(cluster, 0)
+    assert invoke_restore(tmp_path / "backup", tmp_path / "data", "--history-id", "reused").exit_code == 0
+    with start_cluster(tmp_path / "data") as cluster:
+        publish_range(cluster, 10)
+    restore_servers("coordinator-0", "coordinator-1", "node-0", "node-1")
+    with pytest.raises(ro.ClusterError, match="has already run with history_id=reused"):
+        start_cluster(tmp_path / "data", startup_timeout=12).close()
+    restore_servers("coordinator-2")
+    with start_cluster(tmp_path / "data") as cluster:
+        check_range(cluster, 0)

@@ -179,3 +179,32 @@ def test_restarted_cluster_is_forming_until_its_first_epoch_has_committed():
     node = cluster.start_node(0)
     cluster.scheduler.run_until(get_formed_status)
     assert [entry.member for entry in get_formed_status().members] == [node.identity]
+
+
+def restore_replicas(coordinators, contents, restored_addresses):
+    for address in coordinators.addresses:
+        coordinators.kill_replica(address)
+    for address in coordinators.addresses:
+        if address in restored_addresses:
+            coordinators.disks[address].restore(contents[address])
+        coordinators.start_replica(address)
+        if address in restored_addresses:
+            coordinators.processes[address].machine.replica.log.start_restored_history("reused")
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_reused_history_id_gives_no_leader_until_every_replica_is_restored(seed):
+    cluster = LinkCluster(seed, node_count=1)
+    coordinators, scheduler = cluster.coordinators, cluster.scheduler
+    scheduler.run_until(cluster.is_settled)
+    cluster.nodes[0].process.kill()
+    contents = {address: disk.content for address, disk in coordinators.disks.items()}
+    for count in (3, 1, 2, 3):
+        restore_replicas(coordinators, contents, scheduler.random.sample(list(coordinators.addresses), count))
+        scheduler.run_for(scheduler.random.uniform(0, 0.3))
+        for address in scheduler.random.sample(list(coordinators.addresses), scheduler.random.randint(0, 3)):
+            if coordinators.processes[address].machine.replica.log.durable_index:
+                coordinators.kill_replica(address)
+                coordinators.start_replica(address)
+        scheduler.run_for(10)
+        assert (coordinators.get_leader() is None) == (count == 2)

@@ -69,6 +69,8 @@ class LogSnapshot(Struct, frozen=True, tag=0, array_like=True):
     state: bytes = b""
     author: int = 0
     history_id: str = ORIGINAL_HISTORY_ID
+    restored_position: tuple[int, int] | None = None
+    """The last position of this replica's log at its restore. The next snapshot omits it."""
 
 
 class _Vote(Struct, tag=1, array_like=True):
@@ -165,12 +167,28 @@ class Log:
         return self.snapshot.history_id
 
     @property
+    def is_unchanged_since_restore(self) -> bool:
+        return self.snapshot.restored_position == self.get_last_position()
+
+    @property
+    def has_commit_in_history(self) -> bool:
+        """False from a restore until an entry after those of the backup is known to be committed."""
+        return (
+            self.snapshot.restored_position is None or self.commit_index > self.snapshot.restored_position[1]
+        )
+
+    @property
     def last_index(self) -> int:
         return self.snapshot.index + len(self._entries)
 
     @property
     def needs_compaction(self) -> bool:
-        """True when a snapshot costs no more than the appends since the last one did."""
+        """True when a snapshot costs no more than the appends since the last one did.
+
+        Also after the first commit since a restore, which the stored commit index need not show.
+        """
+        if self.snapshot.restored_position is not None and self.has_commit_in_history:
+            return True
         return self._appended_bytes > max(MIN_COMPACTION_BYTES, len(self.snapshot.state))
 
     def get_addresses(self) -> tuple[str, ...]:
@@ -243,6 +261,10 @@ class Log:
     def set_history_id(self, history_id: str) -> None:
         self.snapshot = replace(self.snapshot, history_id=history_id)
         self._rewrite_file()
+
+    def start_restored_history(self, history_id: str) -> None:
+        self.snapshot = replace(self.snapshot, restored_position=self.get_last_position())
+        self.set_history_id(history_id)
 
     def call_when_durable(self, callback: Callable[[], None]) -> None:
         """Run callback once every change so far is durable."""

@@ -11,6 +11,7 @@ class VoteRequest(ControlMessage):
     incarnation: int
     last_position: tuple[int, int]
     history_id: str
+    has_commit_in_history: bool = True
 
 
 class VoteReply(ControlMessage):

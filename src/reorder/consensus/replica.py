@@ -209,6 +209,16 @@ class Replica:
                 f"{self.address} has history_id={log.history_id}, but {peer} has "
                 f"history_id={request.history_id}"
             )
+        # A commit changes a majority of the logs. So if a majority refuses here, the id has been reused.
+        if (
+            isinstance(request, VoteRequest)
+            and request.has_commit_in_history
+            and log.is_unchanged_since_restore
+        ):
+            return (
+                f"{self.address} has just been restored, but {peer} has already run with "
+                f"history_id={log.history_id}; restore every host, with a new history id"
+            )
         if self._is_refused or (
             isinstance(request, AppendRequest)
             and request.term >= log.term
@@ -312,7 +322,12 @@ class Replica:
     def _start_campaign(self, is_pre_vote: bool) -> None:
         log = self.log
         request = VoteRequest(
-            log.term + 1, is_pre_vote, self._incarnation, log.get_last_position(), log.history_id
+            log.term + 1,
+            is_pre_vote,
+            self._incarnation,
+            log.get_last_position(),
+            log.history_id,
+            log.has_commit_in_history,
         )
         self._campaign, self._votes = request, {}
         if is_pre_vote:

@@ -86,7 +86,7 @@ async def _serve(config: CoordinatorConfig) -> None:
             marker_path.parent.mkdir(mode=0o700)
         log = coordinator.replica.log
         if (restored_path := config.data_directory / RESTORED_MARKER_NAME).exists():
-            log.set_history_id(restored_path.read_text())
+            log.start_restored_history(restored_path.read_text())
             log.call_when_durable(partial(restored_path.unlink, missing_ok=True))
         if config.trust_disk and log.last_index > 1:  # A bootstrap creates index 1.
             log.set_vote(log.term + 1, 0)
