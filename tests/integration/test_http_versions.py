@@ -440,3 +440,13 @@ def test_failed_sidecar_request_of_a_nested_vrt_unmasks_no_value(tmp_path, serve
     outer.write_text(template.format(inner, ""))
     with sys.modules["rioxarray"].open_rasterio(outer, masked=True, chunks={"y": 4}) as opened:
         assert_masked_during_outage(opened, tmp_path / "outage.msk")
+
+
+def test_one_read_does_not_combine_a_store_with_its_replacement(tmp_path, server_url):
+    zarr.create_array(tmp_path / "a", data=np.ones(4), chunks=(2,))
+    array = ro.from_zarr(f"{server_url}/a")
+    assert array[:2].sum().item() == 2
+    zarr.create_array(tmp_path / "a", data=np.full(4, 2.0), chunks=(2,), overwrite=True)
+    assert array[2:].sum().item() == 4  # This is the first read of that chunk.
+    with pytest.raises(ro.SourceChangedError):
+        array.sum().item()

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.errors import CorruptSourceError
+from reorder.files.blosc_ranges import ReadRange
 from reorder.files.chunk_files import ChunkFile, FileRead, Snapshot
 from reorder.files.posix.snapshots import DirectorySnapshot
 from reorder.files.zarr_keys import is_metadata_key
@@ -195,8 +196,32 @@ class ZarrSource:
             raise CorruptSourceError(f"cannot decode {self.path}/{name}: {error}") from error
 
     def _read_shard(self, file: ChunkFile, shard: Cell, out: NDArray[Any]) -> None:
+        """Without a version, only an unchanged index shows that the ranges were those of the chunks."""
+        read_index = partial(read_shard_index, self.layout, shard.position)
+        if self.snapshot.pins is None:
+            self._read_chunks(file.read_range, read_index(file.read_range), shard, out)
+            return
+        if out.shape != self.layout.get_file_shape(shard.position):
+            index = read_index(file.read_range)
+            try:
+                self._read_chunks(file.read_range, index, shard, out)
+            except Exception:
+                if np.array_equal(read_index(file.read_range), index):
+                    raise
+            else:
+                if np.array_equal(read_index(file.read_range), index):
+                    return
+        data = file.read_all()  # One response has one version.
+
+        def read_range(offset: int, length: int) -> bytes:
+            return data[offset : None if offset < 0 else offset + length]
+
+        self._read_chunks(read_range, read_index(read_range), shard, out)
+
+    def _read_chunks(
+        self, read_range: ReadRange, index: NDArray[Any], shard: Cell, out: NDArray[Any]
+    ) -> None:
         layout = self.layout
-        index = read_shard_index(layout, shard.position, file.read_range)
         runs: list[list[tuple[int, int, Cell]]] = []
         for cell in iterate_cells(shard.inner_selection, layout.chunk_shape):
             offset, length = index[cell.position].tolist()
@@ -212,7 +237,7 @@ class ZarrSource:
                 runs.append([(offset, offset + length, cell)])
         for run in runs:
             origin = run[0][0]
-            data: Any = memoryview(file.read_range(origin, run[-1][1] - origin))
+            data: Any = memoryview(read_range(origin, run[-1][1] - origin))
             for start, stop, (_, selection, key) in run:
                 layout.codec.decode_into(
                     data[start - origin : stop - origin], layout.chunk_shape, selection, out[key]

@@ -4,6 +4,7 @@ import functools
 import http.server
 import shutil
 import threading
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -128,3 +129,22 @@ def test_error_of_the_service_is_not_corruption(tmp_path):
             ro.from_zarr(f"http://127.0.0.1:{server.server_port}").compute()
         server.shutdown()
     assert not isinstance(caught.value, CorruptSourceError | SourceChangedError)
+
+
+@pytest.mark.long
+def test_dataset_without_chunks_has_the_values_of_its_first_chunking(url, options):
+    def write_values(values):
+        zarr.open_array(url, path="t", mode="r+", storage_options=options)[:] = values
+
+    xr.Dataset({"t": (("time", "x"), VALUES)}).chunk(time=4).to_zarr(url, storage_options=options)
+    opened = xr.open_dataset(url, engine="zarr", storage_options=options)
+    write_values(VALUES + 1)
+    chunked = opened.t.chunk(time=4)
+    for _ in range(3):  # A repeated launch may be cached.
+        assert (chunked * 2).sum().item() == 2 * (VALUES + 1).sum()
+    write_values(VALUES + 2)
+    for variable in (chunked, opened.t.chunk(time=6)):
+        with suppress(SourceChangedError):
+            assert (variable * 2).sum().item() == 2 * (VALUES + 1).sum()
+    reopened = xr.open_dataset(url, engine="zarr", storage_options=options).t.chunk(time=4)
+    assert (reopened * 2).sum().item() == 2 * (VALUES + 2).sum()
