@@ -12,7 +12,7 @@ each on loopback, in directories whose names have spaces. Each scenario ran once
 | A cluster started, empty or partial, in the directory of an interrupted restore | Fixed: the staging directory stays until the last rename, and prevents a start |
 | The lock test opened the backup's lock file for writing, which a read-only mount refuses. The copy kept read-only modes | Fixed |
 | A manual copy over directories of release 0.3 still gives wrong values, but the bug had lost its row and its test | Open, with both again. See below |
-| Two of three hosts were restored with the id of an earlier restore. The third won the election, and the read raised `DataLostError` | The manual forbids it. The two equal rolled-back disks, and the backup is intact |
+| Two of three hosts were restored with the id of an earlier restore. The third won the election, and the read raised `DataLostError` | [Fixed later](review-of-the-reviews.md) |
 
 The manual copy cannot be detected. Segments of release 0.3 name no history, and the catalog has no checksums, so the result has the same
 bytes as a directory whose node had written those values. Only file times differ, and a check of them would be a guess. Refusing all

@@ -39,7 +39,7 @@ A reduction with four million cells took 20 s on three executors, without a reco
 
 Not fixed: a series at a point still transfers 256 elements per step. One step of a Blosc chunk of 20 steps on HTTP transfers 9.3 MB in place of 0.46 MB, as with
 zarr-python, and a loop over 40 steps took 2.8 s in place of 1.7 s. Pins of parts of a chunk would need several range requests, which without a version can combine two
-encodings. The index and the chunks of a shard on HTTP have that risk already; it was not reproduced. Other reads of Zarr on HTTP were as fast as before or faster.
+encodings. The index and the chunks of a shard on HTTP had that risk, which was [fixed later](review-of-the-reviews.md). Other reads of Zarr on HTTP were as fast as before or faster.
 
 ## Tried without a find
 

@@ -1,0 +1,39 @@
+"""Reads from an HTTP server that raise without a change, or transfer more than they need."""
+
+import time
+
+import numpy as np
+import pytest
+import zarr
+from zarr.codecs import BloscCodec
+
+import reorder as ro
+from tests.integration.test_http_versions import SERVER_PROGRAM, server_url, start_server  # noqa: F401
+from tests.integration.test_remote_netcdf import open_file, write_file  # noqa: F401
+
+pytestmark = [pytest.mark.long, pytest.mark.usefixtures("client")]
+
+COUNTING_SERVER_PROGRAM = SERVER_PROGRAM.replace(
+    "    return response",
+    """    with open("sizes", "a") as file:
+        print(response.content_length * (request.method == "GET"), file=file)
+    return response""",
+)
+
+
+@pytest.mark.xfail(strict=True, raises=ro.SourceChangedError, reason="the headers equal those of a rewrite")
+def test_equal_file_with_another_etag_and_a_time_after_the_opening_is_read(tmp_path, open_file):  # noqa: F811
+    write_file(tmp_path / "a.nc")
+    with open_file("a.nc") as opened:
+        write_file(tmp_path / "a.nc", modification_time=time.time() + 1)
+        (tmp_path / "mirror").touch()
+        assert opened.chunk().max().item() == 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pin is the digest of a whole chunk")
+def test_one_step_of_a_blosc_chunk_transfers_a_part_of_it(tmp_path):
+    values = np.random.default_rng(0).random((20, 256, 512), np.float32)
+    zarr.create_array(tmp_path / "a", data=values, chunks=values.shape, compressors=BloscCodec())
+    with start_server(COUNTING_SERVER_PROGRAM, tmp_path) as url:
+        np.testing.assert_array_equal(ro.from_zarr(f"{url}/a")[3], values[3])
+    assert sum(map(int, (tmp_path / "sizes").read_text().split())) < values.nbytes / 4
