@@ -269,6 +269,25 @@ def test_xarray_with_a_masked_operand_stays_distributed(client, function, dtype)
     assert xr.DataArray(actual).to_series().equals(xr.DataArray(expected).to_series())
 
 
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize(
+    ("function", "is_reflected"),
+    [
+        *((function, False) for function in (operator.truediv, operator.floordiv, operator.mod, np.divide)),
+        *((function, True) for function in (operator.mod, np.divide, np.fmod)),
+    ],
+)
+@pytest.mark.parametrize(("dtype", "is_masked"), [("f4", False), ("f4", True), ("i2", True)])
+def test_xarray_masks_a_division_by_zero(client, function, is_reflected, dtype, is_masked):
+    """netCDF4 returns a masked array even if no element is masked."""
+    data = xr.DataArray(np.array([[0, 1, -2], [4, 0, 5]], dtype))
+    masked = np.ma.MaskedArray(np.array([0, 2, 3], dtype), [False, False, is_masked])
+    order = slice(None, None, -1 if is_reflected else 1)
+    actual, expected = (function(*(item, masked)[order]) for item in (data.chunk(1), data))
+    assert type(actual.data) is ro.Array
+    np.testing.assert_array_equal(actual.values, expected.values, strict=True)
+
+
 @pytest.mark.parametrize("dtype", ["f4", "f8", "i2", "i8", "M8[s]", "m8[ns]", "U1"])
 def test_vectorized_identity_keeps_the_dtype(client, dtype):
     values = np.arange(4).astype(dtype)
