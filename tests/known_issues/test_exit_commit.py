@@ -22,6 +22,48 @@ def main():
 
 main()
 """
+DURABLE_PROGRAM = """
+import sys
+import numpy as np
+import reorder as ro
+
+client = ro.connect(sys.argv[1])
+state = ro.asarray(np.ones(100))
+client.sync(durable=True)
+"""
+INTERRUPT_AT_EXIT = """
+import signal
+
+state += 1
+client.session.waiter.wait_for_level = lambda *_: signal.raise_signal(signal.SIGINT)
+"""
+
+
+@pytest.fixture(scope="module")
+def run_durable_program():
+    def run_program(ending):
+        command = [sys.executable, "-c", DURABLE_PROGRAM + ending, cluster.address]
+        process = subprocess.run(command, check=False, capture_output=True, text=True)
+        with ro.connect(cluster.address) as client:
+            return process, [array.sum().item() for array in client.recover_arrays().values()]
+
+    with ro.LocalCluster(2, "256MiB", executors_per_node=1) as cluster:
+        yield run_program
+
+
+@pytest.mark.long
+def test_interrupted_exit_commit_sets_the_exit_status(run_durable_program):
+    process, sums = run_durable_program(INTERRUPT_AT_EXIT)
+    assert "KeyboardInterrupt" in process.stderr and process.returncode == 130
+    assert sums in ([100], [200])
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a temporary dies like a local of main()")
+def test_exit_frees_the_temporary_of_the_last_statement(run_durable_program):
+    process, sums = run_durable_program("print(float(state.sum()))")
+    process.check_returncode()
+    assert sums == [100]
 
 
 @pytest.mark.long

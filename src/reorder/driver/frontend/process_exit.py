@@ -19,9 +19,9 @@ def close_at_exit(close: Callable[[bool, bool], None]) -> None:
     is_interrupted = is_script and isinstance(getattr(sys, "last_value", None), KeyboardInterrupt)
     try:
         close(not is_kernel and not is_interrupted, is_kernel)
-    except Exception as error:
+    except (Exception, KeyboardInterrupt) as error:
         sys.excepthook(type(error), error, error.__traceback__)
-        _set_exit_status(1)
+        _set_exit_status(130 if isinstance(error, KeyboardInterrupt) else 1)
 
 
 def _set_exit_status(status: int) -> None:
