@@ -1,17 +1,23 @@
 """Replacements and a later upload fit on disk, although not together with the first snapshot."""
 
-import time
-
 import numpy as np
 import pytest
 
 import reorder as ro
+from tests.support import wait_until
 
 VALUES = np.arange(float(1 << 17))
 
 
 def upload_values(values):
     return ro.asarray(values, chunks=1 << 14)
+
+
+def wait_for_background_commit(session):
+    """A sync point would also send the postponed drops."""
+    wait_until(lambda: not session.queue.batch)
+    wait_until(lambda: session.channel.retired_load >= session.queue.submitted_load)
+    wait_until(lambda: not session.inspect_core(lambda core: core.has_uncommitted_launches))
 
 
 @pytest.mark.long
@@ -25,8 +31,8 @@ def test_close_commits_replacements_that_fit_without_a_later_upload(tmp_path):
             client.sync(durable=True)
             second = upload_values(np.asarray(second) + 1)
             _third, second = upload_values(VALUES) * 13.25 + 2, upload_values(VALUES + 3)
-            time.sleep(1)
+            wait_for_background_commit(client.session)
             _result = upload_values(np.asarray(first) + 35)
-            time.sleep(1)
+            wait_for_background_commit(client.session)
         with ro.connect(cluster.address) as client:
             assert {array[0].item() for array in client.recover_arrays().values()} >= {0.5, 2, 3}
