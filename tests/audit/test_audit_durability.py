@@ -2,6 +2,7 @@
 
 import operator
 import shutil
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -92,6 +93,48 @@ def test_durable_series_outlasts_a_file_that_was_appended_to_it(cluster, tmp_pat
         shutil.rmtree(tmp_path / "day")
         cluster.restart()
         assert np.all(np.asarray(series) == 1)
+
+
+@pytest.fixture
+def small_client():
+    with (
+        ro.LocalCluster(2, "64MiB", executors_per_node=1, disk_limit="64MiB") as cluster,
+        ro.connect(cluster) as client,
+    ):
+        yield client
+
+
+def create_array_of_capacity(client, fraction):
+    row_count = int(fraction * client.session.get_free_bytes()) // (8 << 10)
+    return ro.asarray(np.ones((row_count, 1 << 10)), chunks=(64, 1 << 10))
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("operation", ["add", "append", "add a row"])
+def test_large_durable_array_outlasts_the_file_of_its_update(small_client, tmp_path, operation):
+    """Both values fit, but not with the capacity that an ordinary result must leave."""
+    state = create_array_of_capacity(small_client, 0.3)
+    small_client.sync(durable=True)
+    ro.to_zarr(state if operation == "add" else state[:1], tmp_path / "day")
+    opened = ro.from_zarr(tmp_path / "day")
+    state = np.concatenate([state, opened]) if operation == "append" else state + opened
+    small_client.sync()
+    shutil.rmtree(tmp_path / "day")
+    assert state.min().item() == (1 if operation == "append" else 2)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=ro.SourceChangedError, reason="the sum commits as a description")
+@pytest.mark.parametrize("fraction", [0.01, 0.6])
+def test_durable_array_is_not_replaced_by_an_expression_over_a_file(small_client, tmp_path, fraction):
+    state = create_array_of_capacity(small_client, fraction)
+    small_client.sync(durable=True)
+    ro.to_zarr(np.broadcast_to(state, (2 if fraction < 0.5 else 1, *state.shape)), tmp_path / "day")
+    with suppress(ro.ClusterMemoryError):
+        state = state + ro.from_zarr(tmp_path / "day")
+        small_client.sync()
+    shutil.rmtree(tmp_path / "day")
+    assert state.min().item() in (1, 2)
 
 
 @pytest.mark.long

@@ -132,13 +132,14 @@ class MaterializationPolicy:
                 f"sources, above the limit of {MAX_LAUNCH_TERMS}; select with an array of indices, or call "
                 "persist() before selecting"
             )
-        if (
-            self._session.channel.snapshot.is_active
-            and get_versions(expression)
-            and self.can_keep(expression)
-        ):
-            return True  # After `series = concatenate([series, opened])`, it must not need the file.
-        return self.is_oversized(expression)
+        return self._should_store_update(expression) or self.is_oversized(expression)
+
+    def _should_store_update(self, expression: Expression) -> bool:
+        """After `total = total + opened` or a concatenation, a durable array must not need the file."""
+        if not self._session.channel.snapshot.is_active or not (versions := set(get_versions(expression))):
+            return False
+        is_mainly_stored = 2 * sum(prod(version.shape) for version in versions) >= prod(expression.shape)
+        return self.can_keep(expression) or (is_mainly_stored and self.can_store(get_nbytes(expression)))
 
     def should_store_selection(self, expression: Expression, base: Expression) -> bool:
         """A selection by indices from stored data is compacted, unless it repeats its elements."""
@@ -170,9 +171,9 @@ class MaterializationPolicy:
             for version in get_versions(child)
         ]
         file_size, stored_size = max([prod(child.shape) for child in files]), max(stored_sizes, default=0)
+        if file_size == stored_size and self._should_store_update(function):
+            return False
         if file_size == stored_size and self.can_keep(function):
-            if self._session.channel.snapshot.is_active:
-                return False  # After `total = total + opened`, the durable sum must not need the file.
             # Otherwise a loop whose sum has been stored once would keep growing around the same file.
             sizes = map(measure_expression, files)
             return all(size.term_count <= MAX_MIXED_TERMS * size.source_count for size in sizes)
