@@ -52,3 +52,14 @@ The percentage of 2,000 random `float64` constants for which `(x - m) / x.std(0)
 | `test_mask_comparison_opens_no_streaming_handle` | Accepted: it requires what prevents the deadlock, and that the verification ran |
 | `test_time_of_a_slowly_generated_raster_is_no_version` | Rightly deleted. A time without an ETag cannot raise |
 | `test_files_that_the_driver_thread_skips_are_closed` | Changed by this review: its loop has a launch, which now closes the files, and it also runs in a worker thread. The limit is the same |
+
+## Second review
+
+By someone who did not write the fixes above.
+
+| Trial | Result |
+| --- | --- |
+| 232 operations of xarray with masked operands, against plain xarray | A division by 0 gave infinity if no element was masked, and 0 for integers, instead of NaN: fixed. A comparison with an operand without masked elements is Boolean, not `float64`. `where`, `fillna` and in-place operators refuse masked elements, as in 0.4 |
+| 800 unclosed NetCDF files, written from the main thread and a worker with a switch interval of 10 µs, then read by forked processes | All are intact. 88 descriptors at the peak, and 20 after one collection, against 19 before. A fork of runahead freezes the inherited objects |
+| The rule for 400 and 403 | Read, and not run again. No gap was found beyond its stated limit |
+| The nested VRT that is named `.tif` | Open. After a read, GDAL's XML of the outer VRT has `SourceProperties` only for the opened sources, which could be examined without a global listing. For 26,000 sources that XML takes 0.5 s beside a read of 0.35 s, and it omits the sources of a local nested VRT |
