@@ -34,8 +34,10 @@ class StubScheduler:
         monkeypatch.setenv("STUB_SCHEDULER_DIRECTORY", str(self.directory))
         self.configure()
 
-    def configure(self, max_running_count=100, rejection=""):
-        self._write("settings", {"max_running_count": max_running_count, "rejection": rejection})
+    def configure(self, max_running_count=100, rejection="", overtime=0):
+        """A job is killed overtime seconds after its wall time. Use that with check_run_times."""
+        settings = {"max_running_count": max_running_count, "rejection": rejection, "overtime": overtime}
+        self._write("settings", settings)
 
     def get_jobs(self):
         """Return the jobs by number, in order of submission."""
@@ -44,6 +46,10 @@ class StubScheduler:
 
     def get_states(self):
         return [job["state"] for job in self.get_jobs().values()]
+
+    def get_run_times(self):
+        """Return the seconds for which each job ran, or None if it has not run or not ended."""
+        return [job.get("run_time") for job in self.get_jobs().values()]
 
     def count_active_jobs(self):
         return sum(state in ("PENDING", "RUNNING") for state in self.get_states())
@@ -80,11 +86,12 @@ class StubScheduler:
             self._write(number, job := job | {"state": "RUNNING", "start_time": time.time()})
             while process.poll() is None and not end_path.exists():
                 time.sleep(0.05)
-                if time.time() > job["start_time"] + job["walltime"]:
+                if time.time() > job["start_time"] + job["walltime"] + self._read("settings")["overtime"]:
                     self.end_jobs([number], "TIMEOUT", signal.SIGKILL)
             if process.poll() is None:
                 self._signal_job(process, self._read(f"end-{number}")[1])
             state = "FAILED" if process.wait() else "COMPLETED"
+            job["run_time"] = time.time() - job["start_time"]
         self._write(number, job | {"state": self._read(f"end-{number}")[0] if end_path.exists() else state})
 
     def _signal_job(self, process, signal_number):
@@ -109,6 +116,19 @@ class StubScheduler:
         path = self.directory / f"{name}.{os.getpid()}.new"
         path.write_text(json.dumps(value))
         path.replace(self.directory / f"{name}.json")
+
+
+def get_max_startup_time(cluster):
+    """Return the most seconds that a job has run before its nodes joined."""
+    return max(job.join_time - job.start_time for job in cluster.get_jobs() if job.join_time)
+
+
+def check_run_times(run_times, walltime, startup_time):
+    """Jobs must end within walltime, plus the part of startup_time that exceeds half of the drain margin.
+
+    The margin of a wall time in a test is a few seconds, which a node's startup on a loaded host can exceed.
+    """
+    assert max(run_times) <= walltime + max(0, startup_time - walltime / 12), (run_times, startup_time)
 
 
 def format_clock(seconds):

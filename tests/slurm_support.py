@@ -45,11 +45,11 @@ def run_with_slurm(module_name, *arguments):
     return subprocess.check_output(command, cwd=ROOT_DIRECTORY, text=True)
 
 
-def start_slurm(directory):
+def start_slurm(directory, extra_configuration=""):
     """directory becomes the working, home and temporary directory."""
     os.chdir(directory)
     os.environ.update(SLURM_CONF=f"{directory}/slurm.conf", TMPDIR=directory, HOME=directory)
-    Path("slurm.conf").write_text(CONFIGURATION.format(directory))
+    Path("slurm.conf").write_text(CONFIGURATION.format(directory) + f"{extra_configuration}\n")
     with open("slurm.log", "w") as log:
         subprocess.Popen(["slurmctld", "-D"], stdout=log, stderr=log)
         for index in range(4):

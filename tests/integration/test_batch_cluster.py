@@ -14,10 +14,12 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import xarray as xr
 
 import reorder as ro
 from reorder.coordinator.admin import drain_nodes
-from tests.batch_support import StubScheduler
+from reorder.errors import SHUTDOWN_MESSAGE
+from tests.batch_support import StubScheduler, check_run_times, get_max_startup_time
 from tests.slurm_support import ROOT_DIRECTORY
 from tests.support import wait_until
 
@@ -90,6 +92,40 @@ def test_client_connects_before_the_cluster_is_scaled(start_cluster):
         assert client.mode == "deferred"
     with pytest.raises(ro.ClusterError, match="no client is connected"):
         make_array()
+
+
+@pytest.mark.parametrize("method_name", ["to_netcdf", "to_zarr"])
+def test_write_of_numpy_data_does_not_wait_for_jobs(start_cluster, scheduler, tmp_path, method_name):
+    scheduler.configure(max_running_count=0)
+    cluster, dataset = start_cluster(), xr.Dataset({"a": ("x", np.arange(9.0))})
+    with ro.connect(cluster) as client:
+        cluster.scale(2)
+        (timer := threading.Timer(30, scheduler.configure)).start()  # Ends the wait if the write blocks.
+        getattr(dataset, method_name)(tmp_path / "output")
+        timer.cancel()
+        assert "unattached" in repr(client)
+    engine = "zarr" if method_name == "to_zarr" else None
+    xr.testing.assert_equal(xr.load_dataset(tmp_path / "output", engine=engine), dataset)
+
+
+def test_unattached_client_reports_a_closed_cluster(start_cluster):
+    cluster = start_cluster()
+    with ro.connect(cluster):
+        cluster.close()
+        with pytest.raises(ro.ClusterError, match=re.escape(SHUTDOWN_MESSAGE)):
+            make_array()
+
+
+@pytest.mark.long
+def test_first_use_of_an_older_client_does_not_make_it_current(start_cluster):
+    older_cluster, newer_cluster = start_cluster(), start_cluster()
+    with ro.connect(older_cluster) as older_client:
+        older_cluster.scale(1)
+        with ro.connect(newer_cluster):
+            assert older_client.get_published_names() == []
+            with pytest.raises(ro.ClusterError, match=r"call cluster\.scale"):
+                make_array()
+        check_array(make_array())
 
 
 @pytest.mark.long
@@ -234,29 +270,32 @@ def test_end_of_all_jobs_is_reported_by_the_next_operation(start_cluster, schedu
 def test_jobs_are_replaced_while_the_program_holds_the_gil(
     start_cluster, scheduler, cluster_type, job_count, max_running_count
 ):
-    scheduler.configure(max_running_count)
+    scheduler.configure(max_running_count, overtime=60)
     walltime = 40 if max_running_count > job_count else 90
     cluster = start_cluster(cluster_type, n_workers=job_count, walltime=f"00:00:{walltime}")
     cluster.wait_for_nodes()
     with ro.connect(cluster) as client:
         client.publish("x", make_array())
     ctypes.PyDLL(None).sleep(walltime + 1)
+    wait_until(lambda: "RUNNING" not in scheduler.get_states()[:job_count])
     assert scheduler.get_states()[:job_count] == ["COMPLETED"] * job_count
+    check_run_times(scheduler.get_run_times()[:job_count], walltime, get_max_startup_time(cluster))
     with ro.connect(cluster) as client:
         check_array(client.get_published("x"))
 
 
 @pytest.mark.long
 def test_two_jobs_are_replaced_under_a_limit_of_two(start_cluster, scheduler):
-    scheduler.configure(max_running_count=2)
+    scheduler.configure(max_running_count=2, overtime=60)
     cluster = start_cluster(n_workers=2, walltime="00:01:30")
     with ro.connect(cluster) as client:
         x = make_array()
         client.sync()
-        wait_until(lambda: set(scheduler.get_states()[:2]).isdisjoint(["PENDING", "RUNNING"]), timeout=120)
+        wait_until(lambda: set(scheduler.get_states()[:2]).isdisjoint(["PENDING", "RUNNING"]), timeout=180)
         check_array(x + 0)
         client.sync()
     assert scheduler.get_states()[:2] == ["CANCELLED"] * 2
+    check_run_times(scheduler.get_run_times()[:2], 90, get_max_startup_time(cluster))
 
 
 @pytest.mark.long

@@ -8,12 +8,14 @@ import sys
 import pytest
 from jupyter_client.manager import start_new_kernel
 
-from tests.slurm_support import run_with_slurm, start_slurm
+from tests.slurm_support import ROOT_DIRECTORY, run_with_slurm, start_slurm
 from tests.support import wait_until
 
 CELLS = [
     """
-import numpy as np, pytest, reorder as ro
+import subprocess, pytest, reorder as ro
+from reorder.deploy.batch.schedulers import parse_clock
+from tests.batch_support import check_run_times, get_max_startup_time
 options = dict(cores=1, memory="1GiB", walltime="00:01:00")
 with pytest.raises(ro.ClusterError, match="[Ii]nvalid partition"):
     ro.SlurmCluster(2, queue="missing", **options)
@@ -54,6 +56,8 @@ while len(generations) < 4:
     if len(job_ids := get_job_ids()) == 2 and job_ids.isdisjoint(generations[-1]):
         generations.append(job_ids)
 assert cluster.get_status().eviction_count == 0
+listing = subprocess.check_output(["squeue", "--noheader", "--states=all", "--format=%M"], text=True)
+check_run_times(list(map(parse_clock, listing.split())), 60, get_max_startup_time(cluster))
 """,
 ]
 
@@ -63,8 +67,9 @@ def list_job_states(*options):
 
 
 def run_notebook(directory):
-    start_slurm(directory)
+    start_slurm(directory, "OverTimeLimit=1")  # check_run_times enforces the wall time.
     manager, client = start_new_kernel()
+    client.execute_interactive(f"import sys; sys.path.append({str(ROOT_DIRECTORY)!r})")
     for cell in CELLS:
         reply = client.execute_interactive(cell)["content"]
         assert reply["status"] == "ok", reply
