@@ -40,3 +40,32 @@ parameters were compared with NCAR's `ncar-jobqueue.yaml` and dask-jobqueue's ma
 - A drain waits 10 s for a commit while a long task runs. With a wall time of one minute, that is the whole margin.
 - One job on a second host has to hold a copy of everything, so many small jobs on two hosts can have little capacity.
 - A preempted job whose nodes drain and exit with status 0 is replaced only if the scheduler reports the preemption.
+
+## Second review
+
+It covered the fixes above. Each fault has a test that failed before its fix.
+
+| Fault | Fix |
+| --- | --- |
+| With locks that are local to each host, a second host removed the lease of a running cluster and shared its directory | The recent lease of another host is watched for 5 s. Watching every lease would delay each restart after a kill |
+| Between `scale` and the first operation, `to_netcdf` of NumPy data waited for the queue | A write does not attach a client |
+| The first use of an older client made it the current one | Its session takes the position of its `connect` |
+| An unattached client of a closed cluster raised after 30 s, with the wrong cause | It raises at once |
+| `QOSMaxWallDurationPerJobLimit` and a used-up allocation cancelled one of two jobs, which prevents the last writes | Those reasons are excluded, and PBS's "Not enough free nodes" is included |
+| PBS never reports a preemption with the word "preempt", but a job that is queued can have that word | OpenPBS's source gives "terminated by Scheduler@" |
+| After a timeout of `sbatch` the next one started at once, so the controller took one step in 120 s | The retry delay counts from the failure |
+
+With locks, a restart took 2 to 3 s after SIGKILL, `cp -a` and the restore of a read-only backup, and with a lease that was empty, zeroed,
+dated in the future, from another boot or of a live pid. A paused owner kept its directory. A launcher starts on a disk without free
+blocks. A stalled disk was not tried, and the driver's handling of drains was only read and run with its tests.
+
+The formats agree with the manual pages of Slurm 22.05 and with the source of Slurm and OpenPBS. `sacct` and JSON are not used.
+The state `EXPEDITING` was missing.
+
+| Changed test | Verdict |
+| --- | --- |
+| `test_slurm_hosts.py` | As strict. Its setup moved, its nodes declare 2 CPUs and 4 GiB, and it is skipped without root |
+| `test_cli.py` | One test was added |
+| `test_rejected_queued_and_failed_jobs_are_reported` | The same error, now at the first operation, as documented |
+| The lease tests and the limit in RAM of `test_hpc_storage.py` | As strict, and with more cases |
+| The three tests that reach a wall time | A job is killed 60 s later, and `check_run_times` enforces the wall time instead. It adds only the part of the measured startup time that exceeds a twelfth of the wall time. The test of 40 s passes with a startup of 30 s |
