@@ -51,3 +51,9 @@ A host that kills its transfer processes too gave `ExecutorCrashError` after 12 
 | --- | --- |
 | `test_down_without_a_leader_stops_the_nodes_and_fails` | As strict, with the same timeout and assertions. The former order let a leader be elected, which is not the state under test |
 | `test_replaced_zip_archive_is_detected` | Stricter: it no longer accepts any `OSError` |
+
+## Review of the rule for a reused history id
+
+Read by someone who did not write it. An unchanged restored log answers as an empty, non-voting disk, so it can only complete an election in which
+both other replicas take part, and cannot hide a committed entry. The cost is liveness in one case: if a host starts late after a restore and another is
+down by then, there is no leader until that one returns, as with an empty disk.
