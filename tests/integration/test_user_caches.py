@@ -199,18 +199,39 @@ def test_a_handle_that_is_assigned_by_a_computed_name_raises(client, write_modul
         ro.map(module.count_workers, [0])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only globals and their containers are restored"
+INITIALIZER_SOURCE = """
+    import logging, pandas, types
+    class Settings:
+        factor = 1
+        def __init__(self): self.levels = np.ones(2)
+        def scale(self): Settings.factor *= 10
+    SETTINGS, OPTIONS = Settings(), types.SimpleNamespace(gain=1)
+    TABLE = pandas.DataFrame(dict(rain=[1.0]))
+    @functools.cache
+    def initialize():
+        logging.getLogger("levels").debug("loading %d rows", len(TABLE))
+        {update}
+    def function(_): return initialize() or (Settings.factor, SETTINGS.levels.sum(), OPTIONS.gain)
+"""
+
+
+@pytest.mark.parametrize("location", LOCATIONS)
+@pytest.mark.parametrize(
+    "update", ["Settings.factor *= 10", "SETTINGS.scale()", "SETTINGS.levels *= 10", "OPTIONS.gain *= 10"]
 )
-def test_a_repeated_call_does_not_change_a_class_attribute_twice(client, define_program):
-    source = """
-        import logging
-        class Settings: factor = 1
-        @functools.cache
-        def initialize():
-            logging.getLogger("levels").debug("loading")
-            Settings.factor *= 10
-        def function(_): return initialize() or Settings.factor
-    """
-    program = define_program(source, "module")
+def test_a_repeated_call_does_not_change_an_attribute_twice(client, define_program, location, update):
+    program = define_program(INITIALIZER_SOURCE.format(update=update), location)
     assert [program.function(0)] == ro.map(program.function, [0])
+
+
+def test_the_call_for_an_unsent_entry_does_not_change_an_attribute_twice(client, define_program):
+    source = INITIALIZER_SOURCE.format(update="Settings.factor *= 10; return (row for row in ())")
+    program = define_program(source.replace("initialize() or", "initialize() and"), "module")
+    assert [program.function(0)] == ro.map(program.function, [0])
+
+
+def test_a_repeated_call_raises_if_it_changes_an_object_of_a_library_twice(client, define_program):
+    program = define_program(INITIALIZER_SOURCE.format(update="TABLE['rain'] *= 10"), "module")
+    program.function(0)
+    with pytest.raises(RuntimeError, match="initialize, which has changed a DataFrame a second time"):
+        ro.map(program.function, [0])

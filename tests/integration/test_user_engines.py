@@ -4,6 +4,7 @@ import importlib
 import mimetypes
 import shutil
 import sys
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -225,10 +226,45 @@ def test_reader_carries_settings_for_files_but_not_their_cached_contents(tmp_pat
     (tmp_path / "loading_engine.py").write_text(source)
     (module := importlib.import_module("loading_engine")).TABLE[path, "gain"] = 2
     assert module.StationArray.get_scale() == 10
-    array, definitions = open_array(vars(module), 1), pickle_definitions([module.StationArray])
+    array, definitions = open_array(vars(module), 1), pickle_definitions([module.StationArray], [])
     del sys.modules["loading_engine"]
     assert array.max().item() == 10
     assert len(definitions.data) < 20_000
+
+
+@pytest.mark.parametrize("function_name", ["load_cached", "load_from_table"])
+@pytest.mark.parametrize(
+    ("value", "element"),
+    [
+        ("np.fromfile(path)", "[0]"),
+        ("{'rain': np.fromfile(path)}", "['rain'][0]"),
+        ("pandas.DataFrame({'rain': np.fromfile(path), 'name': 'a'})", ".iloc[0, 0]"),
+        ("xr.DataArray(np.fromfile(path))", ".values[0]"),
+        pytest.param(
+            "{'rain': np.fromfile(path), 'gain': 5}",
+            "['gain']",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="only arrays are verified"
+            ),
+        ),
+    ],
+)
+def test_reader_raises_if_the_cached_contents_of_a_file_have_changed(tmp_path, function_name, value, element):
+    np.full(20_000, 5.0).tofile(path := str(tmp_path / "station"))
+    expression = f"{function_name}('{path}'){element}"
+    source = ENGINE_SOURCE.replace("SCALE)", f"{expression})") + "import functools, pandas\nTABLE = {}\n"
+    source += f"@functools.cache\ndef load_cached(path): return {value}\n"
+    source += f"def load_from_table(path): return TABLE.setdefault(path, {value})\n"
+    (tmp_path / "changed_engine.py").write_text(source)
+    module = importlib.import_module("changed_engine")
+    assert module.StationArray.get_scale() == 5
+    unchanged = open_array(vars(module), 1)
+    exec(f"{expression} = 7", vars(module))
+    changed = open_array(vars(module), 1)
+    del sys.modules["changed_engine"]
+    assert unchanged.max().item() == 5
+    with pytest.raises(RuntimeError, match=r"changed_engine\.\w+ has another value for .*station"):
+        changed.max().item()
 
 
 def test_reader_imports_and_pickles_with_the_modules_of_the_client(tmp_path):
@@ -397,12 +433,29 @@ def test_each_codec_of_the_script_has_the_globals_of_its_opening(tmp_path):
     assert [array[1:].sum().item() for array in arrays] == [2, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a codec runs outside the scope of its modules")
-def test_codec_imports_the_module_of_the_client_by_a_computed_name(tmp_path, import_codec):
+@pytest.mark.parametrize(
+    ("statement", "function"),
+    [
+        ("import importlib", "importlib.import_module"),
+        ("from importlib import import_module", "import_module"),
+        ("", "__import__('importlib').import_module"),
+        ("", "__import__"),
+    ],
+)
+@pytest.mark.parametrize("is_sent", [True, False])
+def test_codec_imports_the_module_of_the_client_by_a_computed_name(
+    tmp_path, import_codec, statement, function, is_sent
+):
     (tmp_path / "codec_settings.py").write_text("GAIN = 1")
     importlib.import_module("codec_settings").GAIN = 2
-    source = CODEC_SOURCE.replace("SCALE = 1", "import importlib")
-    module = import_codec(source.replace("SCALE", "importlib.import_module('codec_settings').GAIN"))
+    source = CODEC_SOURCE.replace("SCALE = 1", statement)
+    name = "'codec_settings'" if is_sent else "'CODEC_SETTINGS'.lower()"
+    module = import_codec(source.replace("SCALE", f"{function}({name}).GAIN"))
     array = open_ones(tmp_path / "a", module.ScalingCodec())
     del sys.modules["codec_settings"]
-    assert array.sum().item() == 3
+    with (
+        nullcontext()
+        if is_sent
+        else pytest.raises(ro.CorruptSourceError, match="Write `import codec_settings`")
+    ):
+        assert array.sum().item() == 3

@@ -8,10 +8,11 @@ import sys
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from copy import copy
-from functools import lru_cache, reduce
+from functools import lru_cache, partial, reduce
 from types import ModuleType
 from typing import Any
 
+from reorder.files.omitted_entries import OmittedArray, describe_entry
 from reorder.user_code.cache_entries import Entry, entry_filter
 from reorder.user_code.computed_names import list_imported_user_modules
 from reorder.user_code.handles import list_contents, measure_pickle
@@ -78,31 +79,45 @@ def _holds_handle(value: object, has_descriptors: bool) -> bool:
     return is_descriptor or measure_pickle(value, setup_handles) == math.inf
 
 
-def _is_sent_entry(key: Any, value: object) -> bool:
-    """Return False for a large value or a handle whose key has the path of a file. Tasks read that file."""
-    paths = [item for item in (key if type(key) is tuple else [key]) if isinstance(item, str | os.PathLike)]
-    return (
-        not any(map(os.path.isfile, paths))
-        or measure_pickle(value, setup_handles, MAX_FILE_ENTRY_BYTES) <= MAX_FILE_ENTRY_BYTES
-    )
+def _is_sent_entry(
+    omitted: list[OmittedArray] | None, cache_path: tuple[str, ...], key: Any, value: object, items: Any
+) -> bool:
+    """Return False for a large value or a handle if items, those of key, include the path of a file."""
+    if not any(os.path.isfile(item) for item in items if isinstance(item, str | os.PathLike)):
+        return True
+    if omitted is None or "<locals>" in cache_path:  # No task could verify the value.
+        return measure_pickle(value, setup_handles) < math.inf
+    if measure_pickle(value, setup_handles, MAX_FILE_ENTRY_BYTES) <= MAX_FILE_ENTRY_BYTES:
+        return True
+    omitted += describe_entry(cache_path, key, value)
+    return False
 
 
-def _is_sent_call(entry: Entry) -> bool:
-    return _is_sent_entry((*entry[0], *entry[1].values()), entry[2])
+def _is_sent_call(omitted: list[OmittedArray] | None, function: Any, entry: Entry) -> bool:
+    path = (function.__module__, *getattr(function, "__qualname__", "<locals>").split("."))
+    return _is_sent_entry(omitted, path, entry[:2], entry[2], (*entry[0], *entry[1].values()))
 
 
 def _get_attribute(owner: Any, name: str) -> Any:
     return getattr(owner, name, None)
 
 
-def _empty_caches(module: ModuleType, group: EmptyValues, has_descriptors: bool, stack: ExitStack) -> None:
+def _empty_caches(
+    module: ModuleType,
+    group: EmptyValues,
+    has_descriptors: bool,
+    stack: ExitStack,
+    omitted: list[OmittedArray] | None,
+) -> None:
     """stack restores the values."""
     originals = {path: reduce(_get_attribute, path, module) for path in group}
     values = dict(originals)
     for path, value in originals.items():
-        if isinstance(value, dict) and (keys := [x for x in list(value) if not _is_sent_entry(x, value[x])]):
-            values[path] = copy(value)
-            for key in keys:
+        entries: dict[Any, Any] = dict(value) if isinstance(value, dict) else {}
+        for key, item in entries.items():
+            items = key if type(key) is tuple else [key]
+            if not _is_sent_entry(omitted, (module.__name__, *path), key, item, items):
+                values[path] = copy(value) if values[path] is value else values[path]
                 del values[path][key]
     is_filtered = len(group) > 1 and any(values[path] is not originals[path] for path in group)
     if is_filtered or any(_holds_handle(value, has_descriptors) for value in values.values()):
@@ -115,15 +130,18 @@ def _empty_caches(module: ModuleType, group: EmptyValues, has_descriptors: bool,
 
 
 @contextmanager
-def hide_open_files(module_names: Iterable[str]) -> Iterator[None]:
-    """Each process then opens its own files. This covers the user's modules that module_names import."""
+def hide_open_files(module_names: Iterable[str], omitted: list[OmittedArray] | None) -> Iterator[None]:
+    """Each process then opens its own files. This covers the user's modules that module_names import.
+
+    Unless omitted is None, the cached contents of files are hidden too, and their arrays are added to it.
+    """
     names = sorted(set(filter(is_user_module, module_names)))
     with ExitStack() as stack:
-        stack.callback(entry_filter.reset, entry_filter.set(_is_sent_call))
+        stack.callback(entry_filter.reset, entry_filter.set(partial(_is_sent_call, omitted)))
         for name in names:  # The loop appends to the list.
             module = sys.modules[name]
             names += [item for item in list_imported_user_modules(vars(module)) if item not in names]
             text = source.text if (source := read_source(get_filename(module))) else ""
             for group in _list_cache_groups(text):
-                _empty_caches(module, group, "os.open(" in text, stack)
+                _empty_caches(module, group, "os.open(" in text, stack, omitted)
         yield

@@ -5,12 +5,13 @@ Stored array descriptions can name the public functions of this module.
 
 import gc
 import math
-from collections import OrderedDict, defaultdict
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Container
+from contextlib import ExitStack
 from contextvars import ContextVar
 from copy import copy
 from functools import lru_cache, partial, update_wrapper
-from types import FunctionType, ModuleType
+from types import CellType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -23,10 +24,19 @@ from reorder.user_code.handles import (
     measure_pickle,
     walk_members,
 )
-from reorder.user_code.object_graph import SCALAR_TYPES
+from reorder.user_code.object_graph import (
+    IMMUTABLE_TYPES,
+    SCALAR_TYPES,
+    get_attribute_dictionary,
+    is_code,
+    is_generator,
+    read_members,
+    write_member,
+)
 from reorder.user_code.purity import is_stateless
 from reorder.user_code.task_scope import get_task_scope
 from reorder.user_code.user_modules import find_imported_names, is_installed_module, is_user_code
+from reorder.user_code.value_identity import compute_value_digest
 
 MAX_PLAIN_OBJECTS = 8192
 MAX_SENT_BYTES = 24 << 20
@@ -34,8 +44,8 @@ MAX_SENT_BYTES = 24 << 20
 
 Entry = tuple[tuple[Any, ...], dict[str, Any], Any]
 """The arguments, the keywords and the result of a call."""
-entry_filter = ContextVar[Callable[[Entry], bool] | None]("entry_filter", default=None)
-"""An entry for which it returns False is not sent."""
+entry_filter = ContextVar[Callable[[Any, Entry], bool] | None]("entry_filter", default=None)
+"""It gets a cached function and one of its entries, and returns whether to send that."""
 
 
 def read_cache_entries(function: Any) -> list[Entry]:
@@ -118,7 +128,8 @@ def _names_library(function: object) -> bool:
 def select_sent_entries(cached_function: Any, known_ids: Container[int] = ()) -> list[Entry]:
     """A result may be an UnsentResult or a RepeatedCall. Tasks have their own objects for known_ids."""
     entries = read_cache_entries(cached_function) if get_task_scope() is None else []
-    entries = list(filter(entry_filter.get(), entries))
+    if is_sent := entry_filter.get():
+        entries = [entry for entry in entries if is_sent(cached_function, entry)]
     if entries and _is_pure(cached_function.__wrapped__):
         entries = [entry for entry in entries if type(entry[2]) not in SCALAR_TYPES]
     if entries and _names_library(cached_function.__wrapped__):
@@ -142,21 +153,42 @@ def select_sent_entries(cached_function: Any, known_ids: Container[int] = ()) ->
     return sent_entries
 
 
-def _repeat_call(function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> None:
-    """The globals of function already have the effects of the client's call, so undo those of this one."""
-    namespace = dict(getattr(function, "__globals__", {}))
-    functions, copies = [function], list[tuple[Any, Any]]()
-    for helper in functions:  # The loop appends to the list.
-        for _, item in walk_members(_list_variables(helper)) if type(helper) is FunctionType else ():
-            if type(item) in (dict, list, set, defaultdict, OrderedDict):
-                copies.append((item, copy(item)))
-            elif type(item) is FunctionType and item.__globals__ is helper.__globals__:
-                functions += [] if item in functions else [item]
-    function(*arguments, **keywords)
-    getattr(function, "__globals__", {}).update(namespace)
-    for item, original in copies:
-        item.clear()
-        (item.extend if isinstance(item, list) else item.update)(original)
+def _repeat_call(function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
+    """The user's objects already have the effects of the client's call, so undo those of this one."""
+    items: list[Any] = [function, *arguments, *keywords.values()]
+    visited_ids, digests = set[int](), list[tuple[Any, str]]()
+    with ExitStack() as stack:
+        for item in items:  # The loop appends to the list.
+            if type(item) in SCALAR_TYPES or id(item) in visited_ids:
+                continue
+            visited_ids.add(id(item))
+            if type(item) is FunctionType and is_user_code(item):
+                stack.callback(item.__globals__.update, dict(item.__globals__))
+                items += [*_list_variables(item), *(item.__closure__ or ())]
+            if type(item) is np.ndarray and item.flags.writeable:
+                stack.callback(np.copyto, item, item.copy())
+            elif type(item) in (dict, list, set, deque, defaultdict, OrderedDict):
+                stack.callback(getattr(item, "update", None) or item.extend, copy(item))
+                stack.callback(item.clear)
+                items += item.values() if isinstance(item, dict) else item
+            elif not (is_code(item) or is_generator(item) or type(item) is CellType):
+                digests.append((item, compute_value_digest(item)))
+            members: Any = read_members(item) if type(item) in (*IMMUTABLE_TYPES, CellType) else {}
+            if is_user_code(item) or is_user_code(type(item)) or type(item) is SimpleNamespace:
+                members = {key: x for key, x in get_attribute_dictionary(item).items() if key[:2] != "__"}
+                items.append(type(item))
+            for name, member in members.items():
+                items.append(member)
+                if type(item) not in IMMUTABLE_TYPES:
+                    stack.callback(write_member, item, name, member)
+        result = function(*arguments, **keywords)
+    for item, digest in digests:
+        if compute_value_digest(item) != digest:
+            raise RuntimeError(
+                f"a task has repeated the cached call of {function.__qualname__}, which has changed a "
+                f"{type(item).__qualname__} a second time. Make that change outside the cached function"
+            )
+    return result
 
 
 def create_fillable_cache(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:
@@ -180,10 +212,9 @@ def fill_cache(cached_function: Any, state: tuple[list[Entry], dict[str, Any]]) 
             return function(*arguments, **keywords)
         if type(sent := results[0]) not in (RepeatedCall, UnsentResult):
             return results.pop()
+        result = _repeat_call(function, arguments, keywords)
         if type(sent) is RepeatedCall:
-            _repeat_call(function, arguments, keywords)
             return results.pop().result
-        result = function(*arguments, **keywords)
         if sent.attributes:
             vars(result).update(sent.attributes)
         for _, item in walk_members(result) if sent.is_loaded else ():

@@ -13,6 +13,7 @@ from zarr.abc.store import Store
 
 from reorder.files.captured_reader import CapturedObject, load_captured_store, pickle_definitions
 from reorder.files.object_store.fsspec_clients import make_s3_task_options
+from reorder.files.omitted_entries import OmittedArray
 from reorder.primitives.expressions import Expression, Source
 from reorder.primitives.expressions.traversal import replace_sources
 from reorder.primitives.payload import Payload
@@ -64,12 +65,14 @@ class _ObjectPickler(_SourcePickler):
         return self.definitions.setdefault(value, len(self.definitions)) if is_definition else None
 
 
-def capture_user_object(value: object) -> CapturedObject | None:
+def capture_user_object(value: object, omitted: list[OmittedArray] | None = None) -> CapturedObject | None:
     """Return None if the pickle of value has no class or function of the user."""
     (pickler := _ObjectPickler(buffer := io.BytesIO())).dump(value)
     if not pickler.definitions:
         return None
-    return CapturedObject(buffer.getvalue(), pickle_definitions(list(pickler.definitions)), pickler.is_remote)
+    return CapturedObject(
+        buffer.getvalue(), pickle_definitions(list(pickler.definitions), omitted), pickler.is_remote
+    )
 
 
 def _create_file_system(file_system_type: Any, options: dict[str, Any]) -> Any:

@@ -34,6 +34,7 @@ from reorder.files.object_store.store_client import (
     make_object_info,
     translate_transient_errors,
 )
+from reorder.files.omitted_entries import OmittedArray
 from reorder.files.opened_arrays import get_opened_source
 from reorder.files.pinned_source import CellLimits, PinnedOpening, PinnedSource
 from reorder.files.posix.fingerprints import FileFingerprint, make_change_error, take_fingerprint
@@ -444,8 +445,9 @@ def _make_backend_source(
     manager = manager if isinstance(path, str | os.PathLike) else None
     backend = backend.backend if isinstance(backend, IdentifiedArray) else backend
     state = capture_reader_state(backend)
-    if state is not None and (captured := capture_user_object((reader, manager))):
-        reader, manager = CapturedReader(captured), None
+    omitted: list[OmittedArray] = []
+    if state is not None and (captured := capture_user_object((reader, manager), omitted)):
+        reader, manager = CapturedReader(captured, tuple(dict.fromkeys(omitted))), None
     credentials = capture_gdal_credentials(backend) if identity.remote_raster else None
     return BackendSource(reader, identity, manager, state, capture_gdal_options(backend), credentials)
 
