@@ -18,8 +18,8 @@ statement. Integers count as open files only in a module that calls `os.open`.
 | Send a large global only as a digest | It saves memory, but refuses a table that the client has filled on demand |
 
 **Costs.** The top level no longer runs on the nodes, so a registration needs a setup. The globals that a reader names are in the description
-of each variable: a large table with many files belongs in a module with `__reorder_installed__ = True`. `importlib.import_module` inside a reader
-still finds the node's file.
+of each variable: a large table with many files belongs in a module with `__reorder_installed__ = True`.
+[Imports and omitted cache entries](../bugs/silent-values-of-caches-and-imports.md) were corrected later.
 
 **Changed tests.** Two required the import by name: that the top level has its effects in executors, and that a global has the executor's process
 id. They now require the error and the setup, and one execution of a source. The test of the codec's `PicklingError` went with that error.
