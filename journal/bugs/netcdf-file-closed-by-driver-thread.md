@@ -20,3 +20,6 @@
   xarray's lock. Another library's later callback permits a thread switch, in which a file could be opened and dropped. Threads of other libraries,
   such as Zarr's event loop, collect as they do without `reorder`.
 - **Test:** `tests/known_issues/test_netcdf_finalizers.py`.
+- **Audit hooks:** Two tests of a full run raised "began inside another launch". `gc.get_objects` runs the process's audit hooks, of which opening a file
+  through an engine installs one. The main thread then ran while the list of a younger generation held a launch's exit function, whose finalizer
+  released the session's lock in the wrong thread. Each generation is now filtered before the next is listed, the youngest last.

@@ -2,6 +2,7 @@
 
 import gc
 import os
+import subprocess
 import sys
 import threading
 import weakref
@@ -110,3 +111,26 @@ def test_collection_in_the_driver_thread_retains_no_other_object():
     finally:
         gc.enable()
     assert reference_counts == {2}
+
+
+AUDITED_COLLECTION_SCRIPT = """
+import gc, sys, threading, netCDF4
+from reorder.driver.netcdf_finalizers import protect_netcdf_files
+
+def count_references(event, arguments):
+    if event == "gc.get_objects":
+        reference_counts.add(sys.getrefcount(holder[0]))
+
+gc.disable()
+protect_netcdf_files()
+reference_counts, holder = set(), [threading.Event()]
+sys.addaudithook(count_references)
+(thread := threading.Thread(target=gc.collect, name="reorder-driver")).start()
+thread.join()
+print(reference_counts)
+"""
+
+
+def test_collection_retains_no_other_object_during_an_audit_hook():
+    """Such a hook executes bytecode, so the main thread can run. It cannot be removed from a process."""
+    assert subprocess.check_output([sys.executable, "-c", AUDITED_COLLECTION_SCRIPT], text=True) == "{2}\n"

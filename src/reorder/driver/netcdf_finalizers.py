@@ -39,11 +39,14 @@ def _handle_collection(phase: str, info: dict[str, int]) -> None:
     for base in types:
         types += type.__subclasses__(base)
     objects, type_ids = list[object](), set(map(id, types))
-    steps = [
-        (objects.extend, chain.from_iterable(map(gc.get_objects, range(info["generation"] + 1)))),
-        (files.extend, compress(objects, map(type_ids.__contains__, map(id, map(type, objects))))),
-        (objects.clear,),
-    ]
+    steps: list[tuple[Any, ...]] = []
+    # An audit hook of get_objects can switch threads, so objects is then empty, and new ones are listed last.
+    for generation in reversed(range(info["generation"] + 1)):
+        steps += [
+            (objects.extend, chain.from_iterable(map(gc.get_objects, [generation]))),
+            (files.extend, compress(objects, map(type_ids.__contains__, map(id, map(type, objects))))),
+            (objects.clear,),
+        ]
     # No thread switch may occur from here to the collection, and CPython checks for one after each call, but
     # not after an unpacking. Another thread could drop a new file, or an object whose finalizer it relies on.
     _ = [*starmap(operator.call, steps)]
