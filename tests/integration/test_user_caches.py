@@ -1,6 +1,7 @@
 """A task has the entries of the user's caches and the handles of their modules, or it raises."""
 
 import concurrent.futures
+import os
 
 import numpy as np
 import pytest
@@ -184,6 +185,23 @@ def test_a_computed_import_in_a_module_is_sent_or_raises(client, write_module):
     assert ro.map(module.read_scale, [1]) == [2]
     with pytest.raises(RuntimeError, match="Write `import own_other` in the function"):
         ro.map(module.read_any_scale, ["own_other"[::-1]])
+
+
+def test_a_computed_import_executes_the_other_modules_of_its_package_only_if_it_is_relative(
+    client, write_module
+):
+    source = """
+        import importlib, logging
+        logger = logging.getLogger(__name__)
+        def read_value(name): return importlib.import_module({}).pi
+    """
+    write_module("own_tools.__init__", "", is_imported=False)
+    write_module("own_tools.circle", "pi = 1").pi = 3
+    assert ro.map(
+        write_module("own_tools.plugins", source.format('"." + name, __package__')).read_value, ["circle"]
+    ) == [3]
+    write_module("own_tools.plots", f"import os; assert os.getpid() == {os.getpid()}")
+    assert ro.map(write_module("own_tools.loader", source.format("name")).read_value, ["math"]) == [np.pi]
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="assignments are found in source text")

@@ -11,6 +11,7 @@ from reorder.user_code.user_modules import ModuleSource, compile_source, is_user
 
 IMPORTING_NAMES = frozenset(["modules", "import_module", "__import__"])
 _GLOBAL_REFLECTION_NAMES = IMPORTING_NAMES | {"globals", "eval", "exec", "__subclasses__"}
+_RELATIVE_NAME = re.compile(r"^(%s|\{\w*\})?\.(%s|\{\w*\}|\w*)$")
 _IDENTIFIER = re.compile(r"\w+")
 _QUERY_VARIABLE = re.compile(r"@(\w+)")
 
@@ -87,7 +88,10 @@ def list_computed_imports(sources: dict[str, ModuleSource]) -> list[str]:
         if not facts.names.isdisjoint(["import_module", "__import__"]):
             namespace, prefix = vars(sys.modules[name]), f"{sys.modules[name].__package__}."
             names += [name, *list_imported_user_modules(namespace), *list_prefixed_user_modules(facts)]
-            names += [item for item in list(sys.modules) if item.startswith(prefix) and is_user_module(item)]
+            # The nodes execute each module, so the rest of the package travels only for a relative name.
+            names_package = not {"__name__", "__package__"}.isdisjoint(facts.global_names)
+            if names_package and any(map(_RELATIVE_NAME.search, facts.strings)):
+                names += filter(is_user_module, [key for key in list(sys.modules) if key.startswith(prefix)])
     return names
 
 
