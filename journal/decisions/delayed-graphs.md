@@ -15,10 +15,19 @@ With a client connected, `dask.delayed` graphs ran in the client's threads, on t
 - The first check used cloudpickle, and missed a lock in a user's module, which it pickles by reference. `CodePickler` follows those modules.
 - Tuple keys were expected to identify every Dask array. Dask fuses an array of one block into a task with a string key.
 - Chains are formed here, because Dask's fusion renames keys and hides which call failed.
-- A result above the 64 MiB of `ro.map` is known only after the call. Raising would break programs that load whole files, so
-  the chain runs again in the client, with a warning.
-- Changes to arguments and globals are lost, as with `distributed`. Comparing pickles before and after a call was not built:
-  a lazily loaded dataset changes its pickle too, and would send ordinary graphs back to the client.
+
+## Calls that need the client's process
+
+The first version lost changes to arguments and globals silently, and ran a chain twice if its result was large or unpicklable.
+
+| Option | Verdict |
+| --- | --- |
+| Compare whole pickles before and after a chain | A lazily loaded dataset changes its pickle, so ordinary graphs would be refused |
+| Copy the changes back | Needs a merge of concurrent changes |
+| Compare members by identity, and arrays by digest; fail the launch | Chosen. A failed launch prints nothing, and a confined one has had no effect, so the client can run the level. After an effect it raises |
+
+Pickles of other libraries' objects are compared only in a confined task, where a false positive costs time but raises no error.
+Each chain reads its array arguments twice more. The 64 MiB limit of `ro.map` does not apply: a result of 4 GiB arrived.
 
 ## Timings
 

@@ -3,11 +3,15 @@
 import os
 import sys
 import threading
+from collections import UserDict
+from types import SimpleNamespace
 
 import dask
 import dask.array
 import numpy as np
+import pandas as pd
 import pytest
+import xarray as xr
 from dask import delayed
 
 import reorder as ro
@@ -127,10 +131,148 @@ def test_compute_inside_a_task_runs_in_its_executor(client):
     assert outer_pid == inner_pid != os.getpid()
 
 
-@pytest.mark.parametrize("create_value", [lambda: np.ones(65 << 20, np.uint8), lambda: (x for x in "a")])
-def test_untransferable_result_is_computed_in_the_client(client, create_value):
-    value = delayed(create_value)()
-    with pytest.warns(RuntimeWarning, match="runs again in the client"):
-        size, pid = dask.compute(delayed(sys.getsizeof)(value), delayed(get_pid)(value))
-    assert size > 0
-    assert pid == os.getpid()
+def test_unpicklable_result_is_computed_in_the_client(client, tmp_path):
+    count = delayed(append_line)(tmp_path / "calls")
+    values = [delayed(lambda stop: (index for index in range(stop)))(count) for _ in range(2)]
+    with pytest.warns(RuntimeWarning, match="cannot be pickled.*runs in the client"):
+        assert dask.compute(*map(delayed(sum), values), values[0].gi_running)[:2] == (45, 45)
+    assert (tmp_path / "calls").read_text() == "called\n"
+
+
+def test_large_result_is_computed_once(client, tmp_path):
+    value = delayed(lambda path: np.full(65 << 20, append_line(path), np.uint8))(tmp_path / "calls")
+    result, maximum, pid = dask.compute(value, value.max(), delayed(get_pid)(value))
+    assert (result.size, result[-1], maximum) == (65 << 20, 10, 10)
+    assert pid != os.getpid()
+    assert (tmp_path / "calls").read_text() == "called\n"
+
+
+RECORDS = []
+TOTAL = 0
+
+
+def add_record(index):
+    RECORDS.append(index)
+
+
+def add_to_total(index):
+    global TOTAL
+    TOTAL += index
+
+
+def set_item(target, key):
+    target[key] = 7
+
+
+class Counter:
+    count = 0
+
+    def increment(self):
+        self.count += 1
+
+
+def compute_in_client(*calls):
+    with pytest.warns(RuntimeWarning, match="changes .* runs in the client"):
+        return dask.compute(*calls)
+
+
+def test_changes_of_globals_reach_the_client(client, monkeypatch):
+    monkeypatch.setattr(sys.modules[__name__], "RECORDS", [])
+    monkeypatch.setattr(sys.modules[__name__], "TOTAL", 0)
+    compute_in_client(*map(delayed(add_record), range(4)))
+    compute_in_client(delayed(add_to_total)(5))
+    assert (sorted(RECORDS), TOTAL) == ([0, 1, 2, 3], 5)
+
+
+@pytest.mark.parametrize(
+    "create_target",
+    [
+        lambda: np.zeros(3),
+        lambda: np.zeros(20_000),
+        lambda: np.ma.zeros(3),
+        lambda: pd.Series(np.zeros(3)),
+        lambda: xr.DataArray(np.zeros(3)),
+    ],
+)
+def test_changes_of_arguments_reach_the_client(client, create_target):
+    target = create_target()
+    compute_in_client(*(delayed(set_item)(target, index) for index in range(3)))
+    assert np.asarray(target)[:3].tolist() == [7] * 3
+
+
+def test_changes_of_captured_objects_reach_the_client(client):
+    counter, items, options, dataset = Counter(), [], SimpleNamespace(), xr.Dataset()
+    compute_in_client(delayed(counter.increment)())
+    compute_in_client(delayed(items.append)(1))
+    compute_in_client(delayed(lambda: setattr(options, "level", 2))())
+    compute_in_client(delayed(set_item)(dataset, "height"))
+    assert (counter.count, items, options.level, dataset.height) == (1, [1], 2, 7)
+
+
+def test_change_of_a_shared_result_reaches_its_other_consumers(client):
+    target = delayed(np.zeros)(2)
+    calls = [delayed(set_item)(target, index) for index in range(2)]
+    assert compute_in_client(delayed(lambda values, _: values.sum())(target, calls)) == (14,)
+
+
+@pytest.mark.parametrize("call", [lambda: add_record(1), lambda: (item for item in "a")])
+def test_effects_are_not_repeated_in_the_client(client, tmp_path, call):
+    with pytest.raises(RuntimeError, match='scheduler="threads"'):
+        delayed(lambda _: call())(delayed(append_line)(tmp_path / "calls")).compute()
+    assert (tmp_path / "calls").read_text() == "called\n"
+
+
+@pytest.mark.filterwarnings("ignore:.*runs in the client")
+@pytest.mark.parametrize("step", [1, -1])
+def test_effect_of_another_call_of_the_level_happens_once(client, tmp_path, step):
+    items = []
+    calls = [delayed(items.append)(1), delayed(append_line)(tmp_path / "calls")][::step]
+    try:
+        dask.compute(calls)
+    except RuntimeError as error:  # The outcome depends on which call the launch sees first.
+        assert 'scheduler="threads"' in str(error)
+        assert [path.read_text() for path in tmp_path.glob("calls")] in ([], ["called\n"])
+    else:
+        assert (items, (tmp_path / "calls").read_text()) == ([1], "called\n")
+
+
+@pytest.mark.xfail(strict=True, reason="the first level returns a copy of target")
+def test_change_through_the_result_of_an_earlier_level_reaches_the_client(client):
+    target = np.zeros(2)
+    delayed(set_item)(delayed(np.asarray)(target), delayed(int)("1")).compute()
+    assert target[1] == 7
+
+
+@pytest.mark.xfail(strict=True, reason="a level with effects does not compare objects of other libraries")
+def test_change_of_a_library_object_beside_an_effect_is_not_lost(client, tmp_path):
+    target = UserDict()
+    with pytest.raises(RuntimeError, match='scheduler="threads"'):
+        delayed(set_item)(target, delayed(append_line)(tmp_path / "calls")).compute()
+
+
+def test_output_is_not_repeated_in_the_client(client, capsys):
+    items = []
+    compute_in_client(delayed(print)("first"), delayed(lambda: items.append(print("second")))())
+    output = capsys.readouterr().out
+    assert (output.count("first"), output.count("second")) == (1, 1)
+
+
+@pytest.mark.filterwarnings("error:.*runs in the client")
+def test_reads_and_private_changes_stay_on_the_nodes(client):
+    def add_in_place(first, second, *arguments):
+        first += second
+        return os.getpid(), [float(np.sum(np.asarray(item))) for item in (first, *arguments)]
+
+    arguments = pd.DataFrame({"a": [1], "b": [2.0]}), xr.DataArray([1, 2], coords={"x": [3, 4]}), [1, 2]
+    pid, sums = delayed(add_in_place)(delayed(np.ones)(1), delayed(np.full)(1, 2), *arguments).compute()
+    assert pid != os.getpid()
+    assert sums == [3] * 4
+
+
+def test_function_that_imports_reorder_runs_in_the_client(client):
+    def sum_on_cluster():
+        import reorder
+
+        return int(reorder.arange(4).sum())
+
+    assert delayed(sum_on_cluster)().compute() == 6

@@ -162,6 +162,12 @@ class CaughtError(NamedTuple):
     data: bytes
 
 
+class UnlimitedResult(NamedTuple):
+    """A result to which MAX_RESULT_BYTES does not apply."""
+
+    value: Any
+
+
 def apply_or_catch(
     function: Callable[[Any], Any], shared_values: Sequence[Any], encoded_item: NDArray[np.uint8]
 ) -> NDArray[np.bool_]:
@@ -188,8 +194,9 @@ def apply_to_item(
     index = int.from_bytes(encoded_item.data[:INDEX_BYTES])
     item, generators, named_paths = load_item(encoded_item[INDEX_BYTES:].tobytes(), shared_values)
     record_named_files(named_paths)
-    data = encode_result((index, function(item), [state for _, state in list_generator_states(generators)]))
-    if len(data) > MAX_RESULT_BYTES:
+    result = function(item)
+    data = encode_result((index, result, [state for _, state in list_generator_states(generators)]))
+    if len(data) > MAX_RESULT_BYTES and type(result) is not UnlimitedResult:
         raise ValueError(
             f"the result of item {index} takes {len(data):,} bytes, above the limit of {MAX_RESULT_BYTES:,}; "
             "use map_blocks for results that are arrays, or write them to a file"

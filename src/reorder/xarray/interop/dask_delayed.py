@@ -24,17 +24,23 @@ from dask.local import nested_get
 from dask.sizeof import sizeof
 from dask.utils import SerializableLock, funcname
 
+from reorder.confinement.effects import is_executor_confined
 from reorder.driver.call_site import get_module_name
 from reorder.driver.frontend import item_mapping
 from reorder.driver.frontend.faults import get_attached_fault
-from reorder.primitives.items import MAX_RESULT_BYTES, encode_result
+from reorder.primitives.items import UnlimitedResult, encode_result
 from reorder.user_code.code_pickling import CodePickler
-from reorder.user_code.user_modules import get_package_name, is_installed_module
+from reorder.user_code.user_modules import (
+    find_imported_names,
+    get_package_name,
+    is_installed_module,
+    is_user_code,
+)
 from reorder.xarray.compat.patching import Original, Patch
+from reorder.xarray.interop.mutation_check import MutationCheck
 
 MIN_SHARED_BYTES = 1 << 16
 """A value of this size that several calls take is sent once per level, instead of once per call."""
-_RESULT_HEADER_BYTES = 1 << 12
 _NOTE_PREFIX = "Raised by the delayed call "
 _LOCK_TYPES = (type(threading.Lock()), type(threading.RLock()), SerializableLock)
 _logger = logging.getLogger(__name__)
@@ -47,10 +53,12 @@ class Chain(NamedTuple):
 
     tasks: list[Any]
     inputs: dict[Any, Any]
+    private_keys: list[Any]
+    """Of the results that only this chain uses, and may therefore change."""
 
 
-class _UntransferableResult(NamedTuple):
-    reason: str
+class _ClientRequiredError(Exception):
+    """A call needs the client's process, and its level has had no external effect."""
 
 
 class _PortabilityPickler(CodePickler):
@@ -69,6 +77,12 @@ class _PortabilityPickler(CodePickler):
         is_stream = issubclass(value_type, io.IOBase) and value not in (sys.stdout, sys.stderr)
         if uses_client or is_stream or issubclass(value_type, _LOCK_TYPES):
             raise TypeError(f"it holds an object of type {value_type.__name__} from {module_name}")
+        if (
+            value_type is FunctionType
+            and is_user_code(value)
+            and "reorder" in find_imported_names(value.__code__, value.__globals__.get("__package__"))
+        ):
+            raise TypeError(f"{value.__qualname__} imports reorder")
         return super().reducer_override(value)
 
     def _reduce_generator(self, generator: Any) -> Any:
@@ -112,26 +126,27 @@ def compute_graph(local_scheduler: Original, expression: Any, keys: Any, **optio
     _extract_shared_arguments(pending, values)
     use_counts = Counter(key for task in pending.values() for key in task.dependencies)
     use_counts.update(output_keys)
+    private_keys = {key for key in pending if use_counts[key] == 1}
     for level in _iterate_levels(pending, use_counts):
-        reasons = []
-        for tasks, result in zip(level, _map_chains(level, values), strict=True):
-            if type(result) is _UntransferableResult:
-                reasons.append(result.reason)
-                continue
-            values[tasks[-1].key] = result
+        try:
+            results = _map_chains(level, values, private_keys)
+        except _ClientRequiredError as error:
+            reason = str(error)
+            break
+        for tasks in reversed(level):
+            values[tasks[-1].key] = results.pop().value
             for task in tasks:
                 for key in pending.pop(task.key).dependencies:
                     use_counts[key] -= 1
                     if not use_counts[key]:
                         values.pop(key, None)
-        if reasons:
-            warnings.warn(
-                f"{reasons[0]}. Its chain of calls runs again in the client, as does the rest of the graph. "
-                'Return smaller results, or pass scheduler="threads"',
-                RuntimeWarning,
-                stacklevel=1,
-            )
-            return local_scheduler(pending | {key: DataNode(key, values[key]) for key in values}, keys)
+    if reason:
+        warnings.warn(
+            f'{reason}, so the rest of the graph runs in the client. Pass scheduler="threads" to start there',
+            RuntimeWarning,
+            stacklevel=1,
+        )
+        return local_scheduler(pending | {key: DataNode(key, values[key]) for key in values}, keys)
     return nested_get(keys, values)  # type: ignore[no-untyped-call]
 
 
@@ -184,14 +199,16 @@ def _iterate_levels(tasks: Graph, use_counts: Mapping[Any, int]) -> Iterator[lis
         yield levels[depth]
 
 
-def _map_chains(level: list[list[Any]], values: Graph) -> list[Any]:
+def _map_chains(level: list[list[Any]], values: Graph, private_keys: set[Any]) -> list[Any]:
     input_keys = [{key for task in tasks for key in task.dependencies if key in values} for tasks in level]
     counts = Counter(key for keys in input_keys for key in keys)
     shared_inputs = {
         key: values[key] for key in counts if counts[key] > 1 and sizeof(values[key]) >= MIN_SHARED_BYTES
     }
     chains = [
-        Chain(tasks, {key: values[key] for key in keys if key not in shared_inputs})
+        Chain(
+            tasks, {key: values[key] for key in keys if key not in shared_inputs}, list(keys & private_keys)
+        )
         for tasks, keys in zip(level, input_keys, strict=True)
     ]
     try:
@@ -206,6 +223,11 @@ def _map_chains(level: list[list[Any]], values: Graph) -> list[Any]:
 def run_chain(shared_inputs: Graph, chain: Chain) -> Any:
     """Return the result of the last task. This runs in an executor."""
     inputs, previous = shared_inputs | chain.inputs, Graph()
+    is_confined = is_executor_confined()
+    keys = {key for task in chain.tasks for key in task.dependencies if key in inputs}
+    roots = [*chain.tasks, *(inputs[key] for key in keys.difference(chain.private_keys))]
+    # A false positive costs only time if the level can still move to the client.
+    check = MutationCheck([("an argument", item) for item in roots], includes_library_objects=is_confined)
     for task in chain.tasks:
         arguments = inputs | previous
         try:
@@ -215,13 +237,23 @@ def run_chain(shared_inputs: Graph, chain: Chain) -> Any:
             vars(error).setdefault("__notes__", []).append(_NOTE_PREFIX + _describe_call(task, arguments))
             raise
     (result,) = previous.values()
-    try:
-        if (nbytes := len(encode_result(result))) <= MAX_RESULT_BYTES - _RESULT_HEADER_BYTES:
-            return result
-        reason = f"takes {nbytes:,} bytes, but the limit is {MAX_RESULT_BYTES:,}"
-    except Exception as error:
-        reason = f"cannot be pickled: {error}"
-    return _UntransferableResult(f"the result of the delayed call {_describe_call(task, arguments)} {reason}")
+    if label := check.find_change():
+        names = ", ".join(dict.fromkeys(funcname(getattr(item, "func", item)) for item in chain.tasks))
+        reason = f"a delayed call of {names} changes {label}, of which a node has only a copy"
+    else:
+        try:
+            encode_result(result)
+            return UnlimitedResult(result)
+        except Exception as error:
+            reason = (
+                f"the result of the delayed call {_describe_call(task, arguments)} cannot be pickled: {error}"
+            )
+    if is_confined:
+        raise _ClientRequiredError(reason)
+    raise RuntimeError(
+        f'{reason}. Pass scheduler="threads". The calls are not repeated in the client, because they may '
+        "have had external effects, such as writing a file"
+    )
 
 
 def _describe_call(task: Any, values: Graph) -> str:
