@@ -352,6 +352,8 @@ class Client:
 
     def close(self) -> None:
         """Sync and disconnect. Published arrays stay, and after sync(durable=True) all live arrays do."""
+        if self._session is not None:
+            self._variable_names.record_names()  # The hook does not run after this cell.
         self._close(wait=True, keep_arrays=False)
 
     def _close(self, wait: bool, keep_arrays: bool) -> None:
@@ -380,8 +382,10 @@ class Client:
     ) -> None:
         is_interrupted = isinstance(error, KeyboardInterrupt)
         if not self._owning_blocks or self._owning_blocks.pop():
-            # A kernel is interrupted before it is restarted.
-            self._close(wait=not is_interrupted, keep_arrays=is_interrupted and is_notebook_kernel())
+            if is_interrupted:  # A kernel is interrupted before it is restarted.
+                self._close(wait=False, keep_arrays=is_notebook_kernel())
+            else:
+                self.close()
         elif not is_interrupted and self._session is not None and not self._session.is_closed:
             self.sync()
 

@@ -159,3 +159,50 @@ def test_write_to_an_unnamed_lazy_copy_leaves_the_opened_variable_unchanged(addr
         base, *_ = (array for array in client.recover_arrays().values() if array.size == 4)
         base[...] = -1
         assert tas.values.tolist() == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("template", ["{}; client.close()", "with client: {}"])
+def test_cell_that_closes_the_client_records_its_names(address, tmp_path, template):
+    path = tmp_path / "input.nc"
+    xr.Dataset({"tas": ("x", np.arange(4.0))}).to_netcdf(path)
+    with start_kernel(address) as run_cell:
+        run_cell(f"state = ro.arange(3) + 1; tas = xr.open_dataset({str(path)!r}, chunks={{'x': 2}}).tas")
+        run_cell(template.format("previous = state; state = state * 2; client.sync(durable=True)"))
+    path.unlink()
+    with ro.connect(address) as client:
+        actual = {name: np.asarray(item).tolist() for name, item in client.recover_variables().items()}
+    assert actual == {"previous": [1, 2, 3], "state": [2, 4, 6], "tas": [0, 1, 2, 3]}
+
+
+def test_stale_snapshot_outlasts_the_rebinding_of_lost_variables(tmp_path, caplog):
+    options = {"executors_per_node": 1, "disk_limit": "14MiB", "data_directory": tmp_path}
+    with ro.LocalCluster(2, "256MiB", **options) as cluster:
+        with start_kernel(cluster.address) as run_cell:
+            run_cell("state, kept = (ro.asarray(np.arange(n)) for n in (3000, 2)); client.sync(durable=True)")
+            run_cell("large = ro.asarray(np.arange(3 << 20)); state += 1; client.sync()", status="error")
+        cluster.restart()
+        with ro.connect(cluster.address, data_loss_timeout=1) as client:
+            variables = client.recover_variables()
+            kept = variables["kept"]
+            del variables
+            kept += 10
+            with pytest.raises(ro.DataLostError, match="recover_arrays"):
+                client.close()
+        cluster.restart()
+        with ro.connect(cluster.address, data_loss_timeout=1) as client:
+            actual = [array.tolist() for label, array in client.recover_arrays().items() if "(snap" in label]
+    assert sorted(actual) == [[0, 1], list(range(3000))]
+    assert "earlier values of the durable snapshot" in caplog.text
+
+
+def test_failed_write_leaves_no_partial_file(address):
+    with start_kernel(address) as run_cell:
+        run_cell("import glob, os, resource; x = ro.arange(3); client.sync()")
+        run_cell(
+            "resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 24, -1))\n"
+            "ds = xr.Dataset({'a': ('x', x), 'local': ('y', np.zeros(1 << 22))})"
+        )
+        run_cell(f"assert sum(map(os.path.getsize, glob.glob({address!r} + '.variables/*'))) < 1 << 20")
+        run_cell("del ds; client.sync()")
+    with ro.connect(address) as client:
+        assert client.recover_variables()["x"].tolist() == [0, 1, 2]

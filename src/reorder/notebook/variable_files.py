@@ -101,9 +101,13 @@ class VariableDirectory:
             (self.path / name).unlink(missing_ok=True)
 
     def _write_file(self, name: str, data: bytes) -> None:
-        with tempfile.NamedTemporaryFile(dir=self.path, delete=False) as file:
-            file.write(data)
-        os.replace(file.name, self.path / name)
+        descriptor, temporary_path = tempfile.mkstemp(dir=self.path)
+        try:
+            with open(descriptor, "wb") as file:
+                file.write(data)
+            os.replace(temporary_path, self.path / name)
+        finally:
+            Path(temporary_path).unlink(missing_ok=True)  # A partial file would keep the nodes' disk full.
 
     def remove_index(self) -> None:
         with suppress(OSError):

@@ -48,12 +48,12 @@ class VariableNames:
             directory.remove_index()
         self._shell: Any = get_ipython_shell() if is_recording else None
         if self._shell is not None:
-            self._shell.events.register("post_run_cell", self._handle_cell_result)
+            self._shell.events.register("post_run_cell", self.record_names)
 
     def close(self) -> None:
         self.release_orphan_views()
         if self._shell is not None:
-            self._shell.events.unregister("post_run_cell", self._handle_cell_result)
+            self._shell.events.unregister("post_run_cell", self.record_names)
 
     def release_orphan_views(self) -> None:
         """Call this after recover_arrays. An array that shares a register with a lazy copy becomes one."""
@@ -82,8 +82,8 @@ class VariableNames:
             name: item for name, item in labels.items() if item.arrays and all(map(is_current, item.arrays))
         }
 
-    def _handle_cell_result(self, result: object) -> None:
-        if os.getpid() != self._pid or not self._session.is_usable:
+    def record_names(self, cell_result: object = None) -> None:
+        if self._shell is None or os.getpid() != self._pid or not self._session.is_usable:
             return
         try:
             self._record_variables(dict(self._shell.user_ns))
@@ -142,6 +142,7 @@ class VariableNames:
         session = self._session
         with session.lock:
             session.check_open()
+            is_lost = session.detect_snapshot_loss("recover_variables")
             orphans = session.registers.orphans
             labels = self._select_current(self._inherited, orphans)
             keys = {array.key for label in labels.values() for array in label.arrays}
@@ -165,6 +166,11 @@ class VariableNames:
                 else:
                     self._orphan_views += roots[key]
             omitted_names, self._inherited = sorted(self._inherited.keys() - variables.keys()), {}
+        if is_lost:
+            _logger.warning(
+                "Arrays that were not durable are lost, and their use raises DataLostError. "
+                "client.recover_arrays() returns the earlier values of the durable snapshot."
+            )
         if omitted_names:
             _logger.warning(
                 "These variables are omitted, because their values at the end of the last cell are not "

@@ -311,21 +311,25 @@ class Session(FrontEnd):
             self.channel.check_running()
         return publication.get_names(self)
 
+    def detect_snapshot_loss(self, operation: str) -> bool:
+        """Advance a stale snapshot. Return True if a lost array pins it instead. Hold the lock."""
+        snapshot, is_lost = self.channel.snapshot, False
+        if (
+            snapshot.is_behind
+            or snapshot.is_pinned
+            or self.inspect_core(lambda core: snapshot.select_pending_values(core.tables.committed))
+        ):
+            self.enter_sync_point(operation)
+            is_lost = self._advance_snapshot(SyncLevel.SNAPSHOT, raises=False)
+        return is_lost or snapshot.is_pinned
+
     def recover_arrays(self) -> dict[str, Any]:
         with self.lock:
             self.check_open()
             snapshot, orphans = self.channel.snapshot, self.registers.orphans
             # The caller may drop the result at once, so this precedes any drop.
             self.queue.recovered_keys |= orphans.keys() & snapshot.inherited_names
-            is_lost = False
-            if (
-                snapshot.is_behind
-                or snapshot.is_pinned
-                or self.inspect_core(lambda core: snapshot.select_pending_values(core.tables.committed))
-            ):
-                self.enter_sync_point("recover_arrays")
-                is_lost = self._advance_snapshot(SyncLevel.SNAPSHOT, raises=False)
-            keys = self._restore_snapshot() if is_lost or snapshot.is_pinned else set()
+            keys = self._restore_snapshot() if self.detect_snapshot_loss("recover_arrays") else set()
             arrays = label_registers([item for item in orphans.values() if item.key not in keys], self, {})
             restored = label_registers([item for item in orphans.values() if item.key in keys], self, {})
             orphans.clear()
