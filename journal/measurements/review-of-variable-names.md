@@ -20,8 +20,11 @@ Each has a test in `tests/integration/test_variable_recovery.py` that failed bef
 | 60 cells while a thread creates and updates arrays | No warning, right values |
 | `reorder up`, an update, `down` and `up`; `restore` of an earlier backup; a new cluster behind the same link | The updated values; those of the backup; no name |
 | An embedded cluster; closing a temporary cluster under a connected notebook | No directory; it is removed, with one warning that names are not recorded |
+| `SlurmCluster` with `connect` before `scale` (stub scheduler); a reconnect in the same kernel | The names return, and the batch directory is removed |
 
 ## Limits that stay
 
+- From the code, not tried: a cell in which the connection is lost, or after which the index can be neither replaced nor removed,
+  counts as unfinished. A name that it rebinds returns its earlier value, if that array is still committed.
 - An xarray object that wraps a pint quantity is not recorded. Only a Dataset that also has a plain array is named in the warning.
 - The directory stays in the data directory after `reorder down`, because the durable arrays do.
