@@ -43,3 +43,27 @@ with a published array that the next client reads; with `%autoreload` of an engi
 | `test_a_large_cache_of_the_user_reaches_tasks`, `test_each_entry_of_a_cache_of_the_user_reaches_tasks`, and the former expected failures of engines, stores and codecs | Unchanged or stricter |
 | `test_an_effect_of_the_top_level_needs_a_setup_and_unused_handles_stay_behind`, `test_source_of_a_module_runs_once_for_all_its_readers` | Accepted: they replace tests of the import by name, and the changelog has the upgrade step |
 | `test_error_of_a_codec_names_its_constant` (deleted), and the two tests of a codec's handles | Accepted: the error is gone, and a handle raises as it does for a function |
+
+## Second review: repeated calls, omitted entries, sets and iterators
+
+Each program ran once on a `LocalCluster` with two executors, on a loaded host.
+
+| Program | 0.4 | Before this review | Now |
+| --- | --- | --- | --- |
+| A cached initializer logs and assigns to `environ` after `from os import environ` | Right | `RuntimeError`: the pickle of an equal mapping differs if its strings are other objects | Right. Its contents are restored like a dictionary |
+| A function with 1,000 captured names has `name is default`, and `type` only in a later `raise`, as `type(name).__name__` or as `dtype.type` | Right | `PicklingError` | Right. Only a preceding call of `type` counts |
+| The same with `type(a) is type(b)` | Right | `PicklingError` | Open |
+| An engine caches 10, 100 and 300 files of 480 kB: the time to open them | 0.2, 0.9, 2.2 s | 0.4, 7.4, 33 s | Open |
+| An engine's `open_dataset` edits its cached array | Wrong | `RuntimeError` | The same, with a changelog line |
+| An initializer runs `FACTOR *= 10` and passes it to a library | Both wrong | The library's value is wrong | Open |
+| `names.copy().pop()` | Another element | Another element | Open |
+| `ro.map` over a generator of 300 items that itself reads the captured array of 40 MB | 0.9 s | 2.5 s | Accepted: the cost of comparing at each item |
+
+Hashing was the suspected cause of the quadratic time, but takes 8% of a profile of 100 files. `capture_reader_state`, which pickles the engine with its cached entries,
+takes half, and the trial pickle of each entry 18%. Removing the verification would therefore not restore the speed of 0.4.
+With `cache_clear()` after each file, 300 files still take 16 s, so about half of the time is a fixed cost per variable.
+
+The narrower search misses a type that a loop computes after its `is` and compares in the next iteration with an alias of `set`.
+
+No regression was found for initializers with a logger, an array of 16 MB, a `DataFrame`, `os.environ` or Matplotlib, or for `ro.map` over tqdm, `iglob`, `iterrows`
+and `groupby` beside an array of 40 MB. A script's captured pint registry or lock raises `TypeError` in both versions.

@@ -456,6 +456,34 @@ def test_a_function_with_a_large_set_may_test_for_other_types(client):
     assert actual == [(True, False, False)]
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "if name is default: raise TypeError(type(name))",
+        "label = type(name).__name__; name is default",
+        "np.dtype(float).type(name is default)",
+        pytest.param(
+            "type(name) is type(default)",
+            marks=pytest.mark.xfail(strict=True, raises=pickle.PicklingError, reason="operands are unknown"),
+        ),
+    ],
+)
+def test_a_function_with_a_large_set_may_have_an_unrelated_identity_test(client, define_program, statement):
+    source = f"""
+        STATIONS = set(map(str, range(1000)))
+        def function(name, default=None):
+            {statement}
+            return name in STATIONS
+    """
+    assert ro.map(define_program(source, "script").function, ["1", "x"]) == [True, False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy has the order of the node's hash seed")
+def test_a_copy_of_a_captured_set_has_the_order_of_the_clients_copy(client):
+    stations = {f"station{index}" for index in range(1000)}
+    assert ro.map(lambda _: list(stations.copy()), [0]) == [list(stations.copy())]
+
+
 def test_a_test_for_the_exact_type_of_a_large_set_raises(client):
     values = set(map(str, range(129)))
     with pytest.raises(pickle.PicklingError, match="Use isinstance"):

@@ -253,3 +253,34 @@ def test_a_repeated_call_raises_if_it_changes_an_object_of_a_library_twice(clien
     program.function(0)
     with pytest.raises(RuntimeError, match="initialize, which has changed a DataFrame a second time"):
         ro.map(program.function, [0])
+
+
+@pytest.mark.parametrize("update", ["environ['STATION_MODE'] = '1'", "environ['STATION_MODE'] += '1'"])
+def test_a_repeated_call_may_assign_to_an_imported_environ(client, define_program, monkeypatch, update):
+    monkeypatch.setenv("STATION_MODE", "0")
+    monkeypatch.setenv("STATION_COUNT", "1")
+    source = f"""
+        import logging
+        from os import environ
+        @functools.cache
+        def initialize(): {update}; logging.getLogger("levels")
+        def function(_): return initialize() or environ["STATION_MODE"]
+    """
+    program = define_program(source, "script")
+    assert [program.function(0)] == ro.map(program.function, [0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the call starts from the updated global")
+def test_a_repeated_call_passes_the_same_value_to_a_library(client, define_program):
+    source = """
+        import logging
+        LEVEL = 1
+        @functools.cache
+        def initialize():
+            global LEVEL
+            LEVEL *= 10
+            logging.getLogger("repeated_level").setLevel(LEVEL)
+        def function(_): return initialize() or logging.getLogger("repeated_level").level
+    """
+    program = define_program(source, "script")
+    assert [program.function(0)] == ro.map(program.function, [0])

@@ -267,6 +267,21 @@ def test_reader_raises_if_the_cached_contents_of_a_file_have_changed(tmp_path, f
         changed.max().item()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each variable describes the whole cache")
+def test_reader_does_not_hash_the_cached_contents_of_other_files(tmp_path):
+    source = ENGINE_SOURCE.replace("float(SCALE)", "load_cached(SCALE)[0]")
+    source += "import functools\n@functools.cache\ndef load_cached(path): return np.fromfile(path)\n"
+    (tmp_path / "many_files_engine.py").write_text(source)
+    module = importlib.import_module("many_files_engine")
+    for index in range(3):
+        module.SCALE = str(tmp_path / f"station{index}")
+        np.ones(20_000).tofile(module.SCALE)
+        module.StationArray.get_scale()
+    pickle_definitions([module.StationArray], omitted := [])
+    del sys.modules["many_files_engine"]
+    assert len(set(omitted)) <= 1
+
+
 def test_reader_imports_and_pickles_with_the_modules_of_the_client(tmp_path):
     (tmp_path / "engine_settings.py").write_text("GAIN = 1")
     expression = "importlib.import_module('engine_settings').GAIN * len([pickle.dumps(StationArray)])"

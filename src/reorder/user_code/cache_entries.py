@@ -5,6 +5,7 @@ Stored array descriptions can name the public functions of this module.
 
 import gc
 import math
+import os
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Container
 from contextlib import ExitStack
@@ -105,8 +106,7 @@ def _is_marker(result: object) -> bool:
 def _list_variables(function: FunctionType) -> list[Any]:
     code = function.__code__
     _, global_values, cell_values, _ = get_function_state(function, analyze_code(code, code.co_filename))
-    values = (*global_values.values(), *cell_values.values())
-    return [value for value in values if value is not np and value is not math]
+    return [x for x in (*global_values.values(), *cell_values.values()) if x is not np and x is not math]
 
 
 def _is_pure(function: object) -> bool:
@@ -174,7 +174,7 @@ def _repeat_call(function: Any, arguments: tuple[Any, ...], keywords: dict[str, 
             elif not (is_code(item) or is_generator(item) or type(item) is CellType):
                 digests.append((item, compute_value_digest(item)))
             members: Any = read_members(item) if type(item) in (*IMMUTABLE_TYPES, CellType) else {}
-            if is_user_code(item) or is_user_code(type(item)) or type(item) is SimpleNamespace:
+            if is_user_code(item) or is_user_code(type(item)) or type(item) in (SimpleNamespace, os._Environ):
                 members = {key: x for key, x in get_attribute_dictionary(item).items() if key[:2] != "__"}
                 items.append(type(item))
             for name, member in members.items():

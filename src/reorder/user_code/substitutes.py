@@ -112,15 +112,15 @@ class _PickledSet:
 def _list_identity_operands(code: CodeType) -> list[list[str]]:
     """Return the dotted name right of each "is" that may compare a type, or [] for another expression."""
     operands = []
-    for part in iterate_code(code):
-        names: list[str] = []
-        is_relevant = not {"type", "set", "frozenset"}.isdisjoint(part.co_names)
-        for first, second in pairwise(dis.get_instructions(part) if is_relevant else ()):
+    for part in (item for item in iterate_code(code) if {"type", "set", "frozenset"} & set(item.co_names)):
+        names, type_count = list[str](), 0  # The preceding calls of type, except type(value).__name__.
+        for first, second in pairwise(dis.get_instructions(part)):
             if first.opname in ("LOAD_GLOBAL", "LOAD_DEREF"):
-                names = [first.argval]
+                names, type_count = [first.argval], type_count + (first.argval == "type")
             else:
                 names = [*names, first.argval] if names and first.opname == "LOAD_ATTR" else []
-            is_type_test = first.argval in ("set", "frozenset") or "type" in part.co_names
+            type_count -= type_count > 0 and first.opname == "CALL" and second.argval == "__name__"
+            is_type_test = first.argval in ("set", "frozenset") or type_count
             if second.opname == "IS_OP" and first.opname != "LOAD_CONST" and is_type_test:
                 operands.append(names)
     return operands
