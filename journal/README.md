@@ -14,22 +14,30 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Page faults in the memory arena](decisions/arena-page-faults.md)
 - [Lowering NumPy semantics to stages](decisions/array-lowering.md)
 - [Lazy sources and atomic publication](decisions/atomic-publication.md)
+- [Clusters in batch jobs](decisions/batch-clusters.md)
 - [Blocks, fusion and the other mechanisms, each by itself](decisions/blocks-and-fusion.md)
 - [Moving array bytes between hosts](decisions/bulk-transfer.md)
+- [Cache entries, handles and computed imports](decisions/caches-and-handles.md)
 - [The opening time of an array on a file server](decisions/clock-of-a-file-server.md)
 - [Items, results and sets: a closed list](decisions/closed-list-items.md)
 - [Commit and recovery](decisions/commit-and-recovery.md)
 - [A fork of the driver that has no observable effect](decisions/confined-fork.md)
+- [What `reorder down` knows about the nodes](decisions/confirmed-stop.md)
 - [Replicating the record](decisions/consensus.md)
+- [The dashboard is a thread of the client that works on request](decisions/dashboard.md)
 - [Libraries that were written for Dask](decisions/dask-libraries.md)
 - [A cache of decoded chunks](decisions/decoded-cache.md)
+- [A function that can read a file waits at its line](decisions/deferred-reads.md)
+- [Running dask.delayed graphs on the nodes](decisions/delayed-graphs.md)
 - [Format 2 of array descriptions](decisions/description-format-2.md)
+- [The durable state is one whole commit](decisions/durable-snapshot.md)
 - [Stopping the effects of an evicted node](decisions/effect-leases.md)
 - [A black-box fault harness](decisions/fault-harness.md)
 - [Which region a fault names, and which arrays it keeps](decisions/fault-regions.md)
 - [Expressions over files](decisions/file-expressions.md)
 - [The first shuffle](decisions/first-shuffle.md)
 - [What a function depends on](decisions/function-identity.md)
+- [The identity of a restored history](decisions/history-id.md)
 - [Ctrl-C at any point](decisions/interrupt-safety.md)
 - [Sorts, products and selections that do not fit](decisions/large-sorts-and-products.md)
 - [Fusing consecutive launches of a user's function](decisions/launch-fusion.md)
@@ -46,10 +54,13 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [The state of installed packages](decisions/package-state.md)
 - [Packet loss and slow pairs between machines](decisions/packet-loss.md)
 - [A rechunk that does not fit: passes over the source](decisions/passes.md)
+- [A source without versions is pinned at its first read](decisions/pinned-sources.md)
 - [Portability and the assumptions about the platform](decisions/portability.md)
 - [From precise interrupts to precise exceptions](decisions/precise-interrupts.md)
 - [Starting and stopping processes](decisions/process-launch.md)
 - [A user function whose result does not fit](decisions/recomputed-results.md)
+- [Checks of remote rasters](decisions/remote-raster-checks.md)
+- [A rollback's error can still arrive twice](decisions/repeated-thread-errors.md)
 - [Tasks whose result depends on when or where they run](decisions/reproducible-tasks.md)
 - [Repeating only what was lost](decisions/restricted-replay.md)
 - [A cache for results that are not stored](decisions/result-cache.md)
@@ -58,6 +69,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Keeping finished work](decisions/reuse.md)
 - [When to run ahead, and how far](decisions/runahead.md)
 - [Copying a block between two nodes of one host](decisions/same-host-copy.md)
+- [Setup functions](decisions/setup-functions.md)
 - [Finer shards, unequal nodes and drains](decisions/shard-layers.md)
 - [Kernels that a program uses more than once](decisions/shared-subexpressions.md)
 - [The whole-system simulator](decisions/simulator.md)
@@ -69,6 +81,8 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Kinds and states of a node's tasks](decisions/task-states.md)
 - [Transport](decisions/transport.md)
 - [The user's own modules](decisions/user-modules.md)
+- [The user's engines, stores and codecs travel like functions](decisions/user-readers.md)
+- [Variable names are recorded beside the connection file](decisions/variable-names-beside-the-connection-file.md)
 - [Overriding xarray's per-group and per-window code](decisions/xarray-grouped-reductions.md)
 - [Patching xarray safely](decisions/xarray-patches.md)
 - [Reading and writing Zarr chunks](decisions/zarr-chunk-path.md)
@@ -90,7 +104,18 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Memory and speed of built-in kernels on large tiles](measurements/operation-memory.md)
 - [Peak memory](measurements/peak-memory.md)
 - [What the last checks of 0.3 found](measurements/release-checks-0.3.md)
+- [Review of the batch clusters](measurements/review-of-batch-clusters.md)
 - [Review of changed tests](measurements/review-of-changed-tests.md)
+- [Review of the dashboard, `return_exceptions` and moved tasks](measurements/review-of-dashboard-and-moved-tasks.md)
+- [Review of dask.delayed on the nodes](measurements/review-of-delayed-graphs.md)
+- [Review of the durable snapshot](measurements/review-of-durability.md)
+- [Review of setups, caches, handles and readers](measurements/review-of-function-state.md)
+- [Review of the history id and the confirmed stop](measurements/review-of-history.md)
+- [Review of items, results, sets and deferred reads](measurements/review-of-items-and-deferred-reads.md)
+- [Review of rasters, masked operands and NetCDF finalizers](measurements/review-of-rasters-and-local-values.md)
+- [Review of pinned sources](measurements/review-of-sources.md)
+- [What the reviews of histories, sources and moved tasks had left](measurements/review-of-the-reviews.md)
+- [Review of the recovery of variables by name](measurements/review-of-variable-names.md)
 - [Running on 600 and 1,000 machines](measurements/scale.md)
 - [The main job on 16 and on 600 machines](measurements/separate-machines.md)
 - [The targets of release 0.3](measurements/targets-0.3.md)

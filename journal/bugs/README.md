@@ -45,7 +45,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A module imported by a computed name lacked the client's globals (partly open)](computed-module-name.md)
 - [Concurrent reads of a zip:: or tar:: URL failed or gave wrong values](concurrent-archive-reads.md)
 - [Small matrix products lost floating-point errors](conditions-of-small-matrix-products.md)
-- [A Zarr codec of the user decoded with other globals (partly open)](constants-of-user-codecs.md)
+- [A Zarr codec of the user decoded with other globals](constants-of-user-codecs.md)
 - [A captured `scipy.stats.Normal` became the standard normal](constructor-selects-another-class.md)
 - [Instances of converting subclasses were converted twice](converting-subclasses.md)
 - [A coordinator that had missed a restore erased the later commits](coordinator-missed-restore.md)
@@ -222,7 +222,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A member that restarted on an older processor made an unstored result unreadable](member-restarts-on-older-processor.md)
 - [Opening a remote array described every chunk](memory-of-chunk-names.md)
 - [A method that a package holds was bound to a copy of its object](method-of-package-object.md)
-- [Mirrors with their own ETags count as a changed file (open)](mirrors-with-own-etags.md)
+- [Mirrors with their own ETags count as a changed file](mirrors-with-own-etags.md)
 - [A missing block directory passed the disk probe](missing-directory-counts-as-healthy.md)
 - [The directory of an own module counted as read](module-directory-counted-as-read.md)
 - [An own module was taken for the standard library's](module-with-standard-name.md)
@@ -232,7 +232,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [The sign of NaN in a formula depended on the evaluated region](nan-sign-depends-on-region.md)
 - [A second node on a full file system prevented the evacuation of the first](neighbor-vetoes-evacuation.md)
 - [Nested passes did not finish](nested-passes.md)
-- [A background thread closes an unclosed NetCDF file (open)](netcdf-file-closed-by-driver-thread.md)
+- [A background thread closed an unclosed NetCDF file](netcdf-file-closed-by-driver-thread.md)
 - [`to_netcdf` reset native signal handlers and their flags](netcdf-write-resets-native-signal-handlers.md)
 - [Nodes from another history were accepted](node-from-another-history.md)
 - [A crash during passes raised ClusterMemoryError](node-loss-as-memory-error.md)
@@ -283,7 +283,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [The readers of a raster in a bucket ignored the program's settings (partly open)](raster-ignores-aws-settings.md)
 - [rio.to_raster dropped the band scales of integer counts](raster-loses-band-scales.md)
 - [A raster's missing cells were stored as a wrapped nodata value](raster-nodata-wraps.md)
-- [A raster whose opener is a cache raises (open)](raster-opener-with-cache.md)
+- [A raster whose opener is a cache raised](raster-opener-with-cache.md)
 - [A failed `to_raster` to a URL destroyed the old raster](raster-urls-written-in-place.md)
 - [Some raster writes were not staged, and none was checked](raster-writes-skip-staging.md)
 - [A result could not be read on a nearly full cluster](read-tile-exceeds-storage.md)
@@ -353,6 +353,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [globals() lacked the script's variables](script-globals-by-name.md)
 - [A handler that another handler installed could raise inside HDF5](second-interrupt-inside-hdf5-write.md)
 - [A regression seed no longer reached its broken link](seed-of-broken-link.md)
+- [One segment with a corrupt version field stopped its node](segment-with-unknown-version.md)
 - [Items and object operands were separate from the function](separate-pickles.md)
 - [Shared blocks counted once per version](shared-blocks-counted-twice.md)
 - [A successful launch leaves its changes to the shared objects of libraries (open)](shared-library-objects.md)
@@ -365,6 +366,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [SIGTERM to all processes hid a failed save](sigterm-hides-failed-save.md)
 - [`reorder up` took SIGTERM of its coordinators for `reorder down`](sigterm-of-coordinators-ends-up.md)
 - [SIGTERM deleted the only copies while the coordinators were down](sigterm-without-coordinators-deletes-blocks.md)
+- [Repeated cached calls, imports in codecs and omitted cache entries gave wrong values](silent-values-of-caches-and-imports.md)
 - [A test failed after a simulation in the same process](simulator-changes-working-directory.md)
 - [A slow disk counted as stalled](slow-disk-counts-as-stalled.md)
 - [A scan of an unstored array of nested scans takes minutes (open)](slow-nested-scans.md)
@@ -386,7 +388,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A stalled coordinator disk hung every commit](stalled-coordinator-disk.md)
 - [A node cannot start on a file system without a free block](start-without-free-block.md)
 - [A discarded task left state in its executor](state-of-discarded-tasks.md)
-- [The reader of a program's own engine had other globals in tasks (open for modules)](state-of-user-engines.md)
+- [The reader of a program's own engine had other globals in tasks](state-of-user-engines.md)
 - [Captured objects lost state that their pickles omit](state-that-pickles-omit.md)
 - [Statistics of constant series were infinite](statistics-of-constant-series.md)
 - [The status showed no repair while blocks had one copy](status-hides-single-copy.md)
@@ -409,7 +411,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Results per lane wrapped silently](unchecked-cast-of-lane-results.md)
 - [A dataset without chunks read the file that had replaced its own](unchunked-dataset-reopens-replaced-file.md)
 - [An unchunked raster with an opener mixed two versions](unchunked-opener-raster.md)
-- [An unclosed raster with an opener crashes the exit (open)](unclosed-raster-with-opener.md)
+- [A raster with an opener crashed the client](unclosed-raster-with-opener.md)
 - [An annotation under `TYPE_CHECKING` failed `map_blocks`](undefined-deferred-annotation.md)
 - [A Zarr filter refused a value that rounds to zero](underflow-in-zarr-filter.md)
 - [A task on a stalled mount blocked Ctrl-C and all later writers](unkillable-effect-task.md)
@@ -418,7 +420,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [An error of `to_zarr` said "variable None"](unnamed-variable-in-zarr-error.md)
 - [Unpickling in the client overwrote a class of the script](unpickling-overwrites-client-class.md)
 - [An unrelated array rolled back the update of a saved array](unrelated-array-fails-durable-update.md)
-- [Tasks compute some cached results again (open)](unsent-cache-entries.md)
+- [Tasks compute some cached results again](unsent-cache-entries.md)
 - [Variables with `_Unsigned` were refused, or saved with the wrong sign](unsigned-bytes.md)
 - [Compiled code saw files at another time than the line](untracked-file-access.md)
 - [An unused lazy import of an absent package failed the launch](unused-lazy-import.md)

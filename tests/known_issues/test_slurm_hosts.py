@@ -40,7 +40,9 @@ def run_job(directory, victim):
     "victim",
     [
         "node process",
-        pytest.param("n0", marks=pytest.mark.xfail(raises=AssertionError, reason="it is the batch host")),
+        pytest.param(
+            "n0", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is the batch host")
+        ),
     ],
 )
 def test_job_survives_the_failure_of_one_host(tmp_path, victim):

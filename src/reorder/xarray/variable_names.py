@@ -132,7 +132,7 @@ class VariableNames:
             self._get_fingerprint(array.register),
             msgpack.encode([array.views], enc_hook=int),
             self._get_object_id(array),
-            self._get_object_id(array._alias_group),
+            self._get_object_id(array.alias_group),
             array.writeable,
             array.is_opened_variable,
             array.is_lazy_copy,
@@ -187,7 +187,7 @@ class VariableNames:
                 (array,) = self._session.create_arrays(self._session.registers.orphans[item.key], item.views)
                 array.writeable, array.is_lazy_copy = item.is_writeable, item.is_lazy_copy
                 array.is_opened_variable = item.is_opened_variable
-                array._alias_group = alias_groups.setdefault(item.alias_group_id, object())
+                array.alias_group = alias_groups.setdefault(item.alias_group_id, object())
                 arrays[item.array_id] = array
         objects: dict[str, Any] = dict(arrays)
         for name, label in labels.items():

@@ -82,12 +82,12 @@ class Array(NDArrayOperatorsMixin):
 
     __slots__ = (
         "__weakref__",
-        "_alias_group",
         "_dtype",
         "_is_opened",
         "_register_tiles",
         "_shape",
         "_tiles",
+        "alias_group",
         "is_lazy_copy",
         "register",
         "views",
@@ -105,7 +105,7 @@ class Array(NDArrayOperatorsMixin):
         self._is_opened = False
         self.is_lazy_copy = False
         """It takes a register of its own before it is written, if another array has the same."""
-        self._alias_group: object = None
+        self.alias_group: object = None
         """The same for a lazy copy and its views, which take the new register together."""
         self._register_tiles = tiles
         self._tiles: Grid | None = tiles
@@ -149,7 +149,7 @@ class Array(NDArrayOperatorsMixin):
         result.views = append_view(self.views, view, self.register_shape)
         result.writeable = writeable and self.writeable
         result.is_opened_variable, result.is_lazy_copy = self.is_opened_variable, self.is_lazy_copy
-        result._alias_group = self._alias_group
+        result.alias_group = self.alias_group
         if result.views:
             result._tiles = None
         self.register.track_view(self, result)
@@ -160,7 +160,7 @@ class Array(NDArrayOperatorsMixin):
         result = type(self)(self.register, self.shape, self.dtype, self._register_tiles)
         result.views, result._tiles, result.writeable = self.views, self._tiles, self.writeable
         self.is_lazy_copy = result.is_lazy_copy = result.is_opened_variable = True
-        result._alias_group = object()
+        result.alias_group = object()
         self.register.track_view(self, result)
         return result
 
@@ -171,7 +171,7 @@ class Array(NDArrayOperatorsMixin):
         shared = self.register
         tracked = [reference() for reference in list((shared.view_references or {}).values())]
         others = [array for array in tracked if array is not None and array is not self]
-        aliases = [self, *(array for array in others if array._alias_group is self._alias_group)]
+        aliases = [self, *(array for array in others if array.alias_group is self.alias_group)]
         register = shared
         if shared.has_copies or len(aliases) <= len(others):
             with self.session.begin_launch("copy") as launch:

@@ -67,7 +67,7 @@ def update_in_place(original: Original, data: Any, other: Any) -> None:
             item._data = old
 
 
-PRIVATE_ATTRIBUTES = ["xarray:Variable._data"]
+PRIVATE_ATTRIBUTES = ["xarray:Variable._data", "xarray:Variable._in_memory"]
 PATCHES = [
     Patch(concat, "concat_vars", join_opened_variables),
     *[Patch(owner, "update", update_in_place) for owner in (xr.Coordinates, xr.Dataset, xr.DataTree)],
