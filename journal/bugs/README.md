@@ -361,6 +361,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A node with a full file system got its shards back at once](shortage-ends-during-write.md)
 - [np.random.shuffle duplicated rows](shuffle-of-rows.md)
 - [Two of three coordinators could not resume after `reorder down`](shutdown-marker-invalidates-stamp.md)
+- [A restarted node obeyed the shutdown of its earlier run](shutdown-reaches-restarted-node.md)
 - [The shutdown of a host killed the nodes before they saved](sighup-kills-saving-nodes.md)
 - [A signal during the stop hid a failed save](signal-interrupts-stop.md)
 - [SIGTERM to all processes hid a failed save](sigterm-hides-failed-save.md)

@@ -271,9 +271,10 @@ class Leader:
             self._handover.handle_heartbeat(heartbeat, self._now)
             if self._handover.are_all_members_stopping:
                 for member in self._record.members.values():
-                    self._network.send(member.address, Shutdown(bool(self._record.catalog.versions)))
+                    notice = Shutdown(bool(self._record.catalog.versions), incarnation=member.incarnation)
+                    self._network.send(member.address, notice)
         elif self._handover.can_exit(heartbeat):
-            self._network.send(peer, Shutdown(is_drained=True))
+            self._network.send(peer, Shutdown(is_drained=True, incarnation=heartbeat.member.incarnation))
 
     def _handle_commit_request(self, peer: str, request: CommitRequest) -> None:
         record, cut = self._record, request.cut

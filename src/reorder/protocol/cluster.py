@@ -216,6 +216,8 @@ class Shutdown(Struct, tag=True, array_like=True):
     has_no_receivers: bool = False
     """Every member is stopping, and a node with a temporary directory may have the only copies of blocks."""
     is_drained: bool = False
+    incarnation: int | None = None
+    """Of the only run of a node that should stop. A later one may have taken its address."""
 
 
 Notice = View | CutCommitted | ShardsReleased | Rejected | Shutdown

@@ -12,6 +12,7 @@ from reorder.protocol.cluster import (
     Member,
     Notice,
     ShardsReleased,
+    Shutdown,
     View,
 )
 from reorder.protocol.coordination import (
@@ -262,6 +263,11 @@ class CoordinatorLink:
                 return self._accept_commit(message)
             case ShardsReleased():
                 return self._accept_release(message)
+            case Shutdown() if isinstance(self._identity, Member) and message.incarnation not in (
+                None,
+                self._identity.incarnation,
+            ):
+                pass
             case _:
                 self._close()
                 return message
