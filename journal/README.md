@@ -118,6 +118,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Review of the recovery of variables by name](measurements/review-of-variable-names.md)
 - [Running on 600 and 1,000 machines](measurements/scale.md)
 - [The main job on 16 and on 600 machines](measurements/separate-machines.md)
+- [Three simulator seeds that the checker misjudged](measurements/simulator-checks-of-the-snapshot.md)
 - [The targets of release 0.3](measurements/targets-0.3.md)
 - [The duration of `make test`](measurements/test-duration.md)
 - [xarray analyses beside Dask](measurements/xarray-against-dask.md)

@@ -86,6 +86,8 @@ class CheckedProgram:
         """The model values at the last sync that was durable, by register key."""
         self._is_durable = False
         """A durable sync of this driver has returned, so each of its commits must be durable."""
+        self._is_snapshot_behind = False
+        """Since the last sync that returned, an error has said that a commit is only in memory."""
         self._effect_launch_counts = {}
         """For each step that may have an external effect, the number of launches before it."""
         self._retired_counts = []
@@ -244,6 +246,9 @@ class CheckedProgram:
             self._trace("raised", repr(error), getattr(error, "__notes__", ""))
             self.statistics[type(error).__name__] += 1
             fault = session.faults[-1] if session.faults and session.faults[-1] is not last_fault else None
+            self._is_snapshot_behind |= "could not be made durable" in str(error)
+            if self._is_handled_by_writer(error, fault):
+                fault = None
             if isinstance(error, KeyboardInterrupt) and fault and fault.error_type != "LaunchCancelledError":
                 self._check_interrupted_rollback(error, fault, launches_before)
             self._check_error(step, error, fault, launches_before)
@@ -303,6 +308,7 @@ class CheckedProgram:
     def _record_sync(self):
         self._record_observation()
         del self._model.history[:-1]
+        self._is_snapshot_behind = False
         if self._is_durable:
             self._saved_values = {key: self._model.current.values[key] for key in self._get_live_keys()}
 
@@ -486,6 +492,15 @@ class CheckedProgram:
         if not self._files.has_changed(sources):
             raise Violation(f"{error!r} was raised, but no other program changed {set(sources)}") from error
 
+    def _is_handled_by_writer(self, error, fault):
+        """A writer skips an array whose source has changed, and error has interrupted its later work."""
+        return (
+            isinstance(error, KeyboardInterrupt)
+            and error.__cause__ is None
+            and fault is not None
+            and (fault.operation, fault.error_type) == ("materialize", "SourceChangedError")
+        )
+
     def _check_interrupted_rollback(self, interrupt, fault, launches_before):
         """P8: interrupt does not report the error of a returned launch, so the next operation raises it."""
         try:
@@ -607,7 +622,8 @@ class CheckedProgram:
             except ro.DataLostError as error:
                 self._check_cluster_error(error)
                 is_saved = self._saved_values.get(variable.key) is self._model.current.values[variable.key]
-                if (is_saved or self._is_durable) and self._profile == Profile.CRASHES:
+                is_in_snapshot = self._is_durable and not self._is_snapshot_behind
+                if (is_saved or is_in_snapshot) and self._profile == Profile.CRASHES:
                     raise Violation(f"{variable.key} was lost after a durable sync") from error
                 self._session.backend.sleep(REPAIR_RETRY_SECONDS + 1)
                 if self.cluster.has_every_block():
