@@ -85,6 +85,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A drain succeeded without a handover](drain-without-handover.md)
 - [Dropping a durable scalar failed a commit](drop-of-durable-scalar.md)
 - [Masks were dropped on several routes](dropped-masks.md)
+- [A dropped variable in a reference cycle failed a durable sync](dropped-reference-fails-durable-sync.md)
 - [Another thread's error prevented the correction of a dtype](dtype-correction-after-error-of-other-thread.md)
 - [Time bounds could not be saved after Dataset.map_blocks](dtype-of-mapped-time-bounds.md)
 - [An expression over a file replaced a durable array](durable-successor-over-file.md)

@@ -1,5 +1,6 @@
 """Sources of other libraries' backends keep the values of their opening, or raise."""
 
+import gc
 import os
 import time
 import zipfile
@@ -131,6 +132,22 @@ def test_saved_selection_outlasts_its_file_and_a_variable_that_does_not_fit_does
         client.unpublish(name)
     del opened, view, indexed
     client.sync(durable=True)
+
+
+def test_dropped_variable_in_a_reference_cycle_does_not_fail_a_durable_sync(client, tmp_path, monkeypatch):
+    monkeypatch.setattr(MaterializationPolicy, "can_keep", lambda policy, expression: False)
+    monkeypatch.setattr("reorder.files.selections.get_nbytes", lambda expression: 1 << 60)
+    ro.to_zarr(ro.arange(4.0), path := tmp_path / "a")
+    cycle = [ro.from_zarr(path)]
+    cycle.append(cycle)
+    with pytest.raises(ro.ClusterMemoryError, match="allow_references"):
+        client.sync(durable=True)
+    gc.disable()
+    try:
+        del cycle
+        client.sync(durable=True)
+    finally:
+        gc.enable()
 
 
 def test_saved_variable_outlasts_its_file(client, tmp_path):

@@ -3,6 +3,7 @@
 A variable or a selection that does not fit raises, or with allow_references stays a reference to its file.
 """
 
+import gc
 from collections.abc import Container, Iterator, Sequence
 from contextlib import contextmanager
 from functools import reduce
@@ -79,7 +80,21 @@ def prepare_publication(array: Array) -> Array:
 
 
 def make_arrays_durable(session: Session, allow_references: bool) -> None:
-    """Put every live array on disk. Large references come last, because derived arrays have to fit."""
+    if not _store_live_arrays(session) or allow_references:
+        return
+    gc.collect()  # A reference cycle, such as that of a traceback, may hold a variable that was dropped.
+    if descriptions := _store_live_arrays(session):
+        raise ClusterMemoryError(
+            "all other arrays are durable, but these opened variables do not fit on the nodes' disks: "
+            f"{', '.join(descriptions)}. Drop them, or pass allow_references=True and keep their files"
+        )
+
+
+def _store_live_arrays(session: Session) -> list[str]:
+    """Put every live array on disk, and describe the references that do not fit.
+
+    Large references come last, because derived arrays have to fit.
+    """
     session.wait_until_observable()
     with session.lock:
         unheld_keys = session.faults.get_unheld_keys() | set(session.registers.orphans)
@@ -91,16 +106,11 @@ def make_arrays_durable(session: Session, allow_references: bool) -> None:
         session.sync(durable=True)
         references = _store_large_references(session, keys)
         # A reference is published only with allow_references.
-        descriptions = [
+        return [
             f"{get_nbytes(_select_region(register, region)):,} bytes from {register.get_value().origin.label}"
             for register, region in references
             if register.key not in session.registers.published
         ]
-    if descriptions and not allow_references:
-        raise ClusterMemoryError(
-            "all other arrays are durable, but these opened variables do not fit on the nodes' disks: "
-            f"{', '.join(descriptions)}. Drop them, or pass allow_references=True and keep their files"
-        )
 
 
 def publish_values(
