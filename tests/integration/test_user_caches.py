@@ -187,8 +187,17 @@ def test_a_computed_import_in_a_module_is_sent_or_raises(client, write_module):
         ro.map(module.read_any_scale, ["own_other"[::-1]])
 
 
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        '".c" + name, __package__',
+        '".c%s" % name, __package__',
+        'f".c{name}", __spec__.parent',
+        '"{}.c{}".format(__package__, name)',
+    ],
+)
 def test_a_computed_import_executes_the_other_modules_of_its_package_only_if_it_is_relative(
-    client, write_module
+    client, write_module, arguments
 ):
     source = """
         import importlib, logging
@@ -197,9 +206,7 @@ def test_a_computed_import_executes_the_other_modules_of_its_package_only_if_it_
     """
     write_module("own_tools.__init__", "", is_imported=False)
     write_module("own_tools.circle", "pi = 1").pi = 3
-    assert ro.map(
-        write_module("own_tools.plugins", source.format('"." + name, __package__')).read_value, ["circle"]
-    ) == [3]
+    assert ro.map(write_module("own_tools.plugins", source.format(arguments)).read_value, ["ircle"]) == [3]
     write_module("own_tools.plots", f"import os; assert os.getpid() == {os.getpid()}")
     assert ro.map(write_module("own_tools.loader", source.format("name")).read_value, ["math"]) == [np.pi]
 

@@ -247,7 +247,7 @@ class CheckedProgram:
             self.statistics[type(error).__name__] += 1
             fault = session.faults[-1] if session.faults and session.faults[-1] is not last_fault else None
             self._is_snapshot_behind |= "could not be made durable" in str(error)
-            if self._is_handled_by_writer(error, fault):
+            if step.kind == "overwrite_source" and self._is_handled_by_writer(error, fault, launches_before):
                 fault = None
             if isinstance(error, KeyboardInterrupt) and fault and fault.error_type != "LaunchCancelledError":
                 self._check_interrupted_rollback(error, fault, launches_before)
@@ -492,12 +492,13 @@ class CheckedProgram:
         if not self._files.has_changed(sources):
             raise Violation(f"{error!r} was raised, but no other program changed {set(sources)}") from error
 
-    def _is_handled_by_writer(self, error, fault):
+    def _is_handled_by_writer(self, error, fault, launches_before):
         """A writer skips an array whose source has changed, and error has interrupted its later work."""
         return (
             isinstance(error, KeyboardInterrupt)
             and error.__cause__ is None
             and fault is not None
+            and fault.launch_index > launches_before
             and (fault.operation, fault.error_type) == ("materialize", "SourceChangedError")
         )
 

@@ -217,7 +217,7 @@ class Shutdown(Struct, tag=True, array_like=True):
     """Every member is stopping, and a node with a temporary directory may have the only copies of blocks."""
     is_drained: bool = False
     incarnation: int | None = None
-    """Of the only run of a node that should stop. A later one may have taken its address."""
+    """The only incarnation that should stop. A later incarnation may have taken its address."""
 
 
 Notice = View | CutCommitted | ShardsReleased | Rejected | Shutdown

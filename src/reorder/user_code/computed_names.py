@@ -11,7 +11,7 @@ from reorder.user_code.user_modules import ModuleSource, compile_source, is_user
 
 IMPORTING_NAMES = frozenset(["modules", "import_module", "__import__"])
 _GLOBAL_REFLECTION_NAMES = IMPORTING_NAMES | {"globals", "eval", "exec", "__subclasses__"}
-_RELATIVE_NAME = re.compile(r"^(%s|\{\w*\})?\.(%s|\{\w*\}|\w*)$")
+_RELATIVE_NAME = re.compile(r"^(%s|\{\w*\})?\.[\w.%{}]*$")
 _IDENTIFIER = re.compile(r"\w+")
 _QUERY_VARIABLE = re.compile(r"@(\w+)")
 
@@ -89,7 +89,7 @@ def list_computed_imports(sources: dict[str, ModuleSource]) -> list[str]:
             namespace, prefix = vars(sys.modules[name]), f"{sys.modules[name].__package__}."
             names += [name, *list_imported_user_modules(namespace), *list_prefixed_user_modules(facts)]
             # The nodes execute each module, so the rest of the package travels only for a relative name.
-            names_package = not {"__name__", "__package__"}.isdisjoint(facts.global_names)
+            names_package = not {"__name__", "__package__", "__spec__"}.isdisjoint(facts.global_names)
             if names_package and any(map(_RELATIVE_NAME.search, facts.strings)):
                 names += filter(is_user_module, [key for key in list(sys.modules) if key.startswith(prefix)])
     return names
