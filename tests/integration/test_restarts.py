@@ -264,6 +264,17 @@ def test_drain_of_the_only_copies_succeeds_only_after_their_handover(tmp_path, s
         check_range(cluster, seed)
 
 
+def test_drained_node_that_is_killed_in_its_final_save_does_not_fail_the_close(tmp_path, monkeypatch):
+    monkeypatch.setenv("KILL_POINT", "node-0:write_segment:1")
+    with start_cluster(tmp_path, 2, replicas=1, preload=["tests.integration.kill_points"]) as cluster:
+        with ro.connect(cluster, min_block_elements=1) as client:
+            client.publish("result", ro.arange(1000, chunks=10).persist())
+        cluster.drain_node(0)
+        wait_until(lambda: cluster.launcher.get_exit_codes().get("node-0") == -signal.SIGKILL)
+    with start_cluster(tmp_path, 2, replicas=1) as cluster:
+        check_range(cluster, 0)
+
+
 @pytest.mark.parametrize("call_count", range(1, 10))
 def test_node_that_is_killed_at_any_step_of_its_final_save_is_repaired(tmp_path, monkeypatch, call_count):
     monkeypatch.setenv("KILL_POINT", f"node-0:write_segment,_sync_path,_run_sync_step:{call_count}")

@@ -160,13 +160,10 @@ class NodeServer:
         cause = self._find_handover_failure() if keys else None
         if cause is not None or not config.is_directory_temporary:
             if self._machine.view is not None:  # Otherwise the disk is as this process found it.
-                with suppress(OSError):
-                    self._check_directory()
-                    (config.data_directory / SAVING_MARKER_NAME).touch(0o600)
-                    if self._machine.get_metrics()["blocks_to_repair"]:
-                        (config.data_directory / INCOMPLETE_MARKER_NAME).touch(0o600)
-                self._disk_identity.rewrite_file(self._store)
                 is_drained = isinstance(notice, Shutdown) and notice.is_drained
+                if not is_drained:  # Otherwise no block depends on the save, and the node may be killed.
+                    self._mark_save_as_started()
+                self._disk_identity.rewrite_file(self._store)
                 with suppress(NodeStopError) if is_drained else nullcontext():
                     await save_blocks(self._store, keys)
             with suppress(OSError):
@@ -186,6 +183,13 @@ class NodeServer:
                 f"no leader among coordinators={config.connection.coordinators} answered for "
                 f"death_timeout={config.death_timeout} seconds"
             )
+
+    def _mark_save_as_started(self) -> None:
+        with suppress(OSError):
+            self._check_directory()
+            (self._config.data_directory / SAVING_MARKER_NAME).touch(0o600)
+            if self._machine.get_metrics()["blocks_to_repair"]:
+                (self._config.data_directory / INCOMPLETE_MARKER_NAME).touch(0o600)
 
     def _find_handover_failure(self) -> str | None:
         """Return why no other node has taken the blocks, unless the whole cluster is stopping."""
