@@ -39,7 +39,7 @@ def serve_archive(
 ) -> Iterator[Callable[[Any], None]]:
     """Yield a function that moves the outputs of a run, and its two series, to where they are verified."""
     with start_s3_server(latency_seconds, minio_path) as file_system:
-        file_system.put(f"{directory}/{ARCHIVE_NAME}", ARCHIVE_URL, recursive=True)
+        file_system.put(str(Path(directory, ARCHIVE_NAME).resolve()), ARCHIVE_URL, recursive=True)
 
         def download_outputs(series: Any) -> None:
             output_directory = create_run_directory(directory)

@@ -1,5 +1,6 @@
 """Resource use of local processes, as the kernel accounts it."""
 
+import os
 import threading
 from collections.abc import Iterable
 from contextlib import suppress
@@ -26,6 +27,21 @@ def measure_memory(processes: Iterable[psutil.Process], fields: tuple[str, ...])
             lines = Path(f"/proc/{process.pid}/smaps_rollup").read_text().splitlines()
             kibibytes += sum(int(line.split()[1]) for line in lines if line.split(":")[0] in fields)
     return 1024 * kibibytes
+
+
+def measure_usage(excluded: Iterable[psutil.Process] = ()) -> dict[str, float]:
+    """Sum the counters of this process and its descendants, which include those of their ended children.
+
+    The bytes are those of read and write calls, whether or not the page cache served them.
+    """
+    usage = dict.fromkeys(("cpu_seconds", "read_bytes", "written_bytes"), 0.0)
+    for process in set(get_process_tree(os.getpid())) - set(excluded):
+        with suppress(psutil.Error):
+            counters = process.io_counters()
+            usage["cpu_seconds"] += sum(process.cpu_times()[:4])
+            usage["read_bytes"] += counters.read_chars
+            usage["written_bytes"] += counters.write_chars
+    return usage
 
 
 class MemorySampler:

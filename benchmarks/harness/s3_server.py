@@ -39,23 +39,15 @@ minio_option = click.option(
 def start_s3_server(latency_seconds: float, minio_path: str | None = None) -> Iterator[Any]:
     """Yield the file system of an empty bucket. Processes that start later find it in their environment."""
     with ExitStack() as stack:
-        command = [sys.executable, "-m", __name__, str(latency_seconds)]
-        if minio_path is not None:
+        if minio_path is None:
+            port = stack.enter_context(_start_server_module(__name__, latency_seconds))
+        else:
             port = stack.enter_context(_start_minio(minio_path))
-            command = [
-                sys.executable,
-                "-m",
-                "benchmarks.harness.delay_proxy",
-                str(latency_seconds),
-                str(port),
-            ]
-        # moto would keep each object above 16 MiB in a temporary file.
-        environment = os.environ | {"MOTO_S3_DEFAULT_KEY_BUFFER_SIZE": str(1 << 30)}
-        process = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, env=environment))
-        stack.callback(process.kill)
-        assert process.stdout is not None
+            if latency_seconds:
+                proxy = _start_server_module("benchmarks.harness.delay_proxy", latency_seconds, port)
+                port = stack.enter_context(proxy)
         os.environ.update(
-            AWS_ENDPOINT_URL=f"http://127.0.0.1:{int(process.stdout.readline())}",
+            AWS_ENDPOINT_URL=f"http://127.0.0.1:{port}",
             AWS_ACCESS_KEY_ID="benchmark",
             AWS_SECRET_ACCESS_KEY="benchmark",
             AWS_DEFAULT_REGION="us-east-1",
@@ -63,6 +55,20 @@ def start_s3_server(latency_seconds: float, minio_path: str | None = None) -> It
         )
         (file_system := fsspec.filesystem("s3", use_listings_cache=False)).mkdir(BUCKET_URL)
         yield file_system
+
+
+@contextmanager
+def _start_server_module(module: str, *arguments: object) -> Iterator[int]:
+    """Yield the port that the module prints."""
+    command = [sys.executable, "-m", module, *map(str, arguments)]
+    # moto would keep each object above 16 MiB in a temporary file.
+    environment = os.environ | {"MOTO_S3_DEFAULT_KEY_BUFFER_SIZE": str(1 << 30)}
+    with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment) as process:
+        try:
+            assert process.stdout is not None
+            yield int(process.stdout.readline())
+        finally:
+            process.kill()
 
 
 @contextmanager

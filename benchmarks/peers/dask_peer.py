@@ -36,8 +36,10 @@ WORKER_OPTIONS = ["--nthreads", "1", "--no-nanny", "--memory-limit", "0"]
 
 
 @contextmanager
-def start_peer(core_count: int, memory_limit: int = 0, disk_limit: int = 0) -> Iterator[DaskPeer]:
-    """The limits are in bytes per worker. 0 is no limit."""
+def start_peer(
+    core_count: int, memory_limit: int = 0, disk_limit: int = 0, local_directory: str | None = None
+) -> Iterator[DaskPeer]:
+    """The limits are in bytes per worker. 0 is no limit. Workers spill below local_directory."""
     environment = (
         os.environ | SETTINGS | {"DASK_DISTRIBUTED__WORKER__MEMORY__MAX_SPILL": str(disk_limit or False)}
     )
@@ -45,7 +47,7 @@ def start_peer(core_count: int, memory_limit: int = 0, disk_limit: int = 0) -> I
         environment.pop("MALLOC_MMAP_THRESHOLD_", None)
         environment["MALLOC_TRIM_THRESHOLD_"] = str(1 << 16)
     with ExitStack() as stack:
-        directory = stack.enter_context(TemporaryDirectory())
+        directory = stack.enter_context(TemporaryDirectory(dir=local_directory))
         scheduler_file = f"{directory}/scheduler.json"
         shared = ["--scheduler-file", scheduler_file, "--host", "127.0.0.1", "--no-dashboard"]
         worker = ["worker", *shared, *WORKER_OPTIONS, "--memory-limit", str(memory_limit)]

@@ -13,7 +13,7 @@ from collections.abc import Callable
 from functools import partial
 from itertools import product
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 from uuid import uuid4
 
 import numpy as np
@@ -27,6 +27,19 @@ from reorder.demo.timing import StepTimer
 BAND_COUNT = 16
 MIN_TILE_COUNT_FOR_BANDS = 128
 SINGLE_STAGE_RECHUNK = {"method": "tasks", "threshold": 10**9}
+
+
+class GraphOptions(NamedTuple):
+    """Alternatives to the defaults, which suit an archive that fits in memory."""
+
+    read_step_count: int | None = None
+    """Time steps that one task reads."""
+    rechunk_method: str | None = None
+    """The method of one rechunk that Dask plans itself."""
+    compressor: Any = None
+
+
+DEFAULT_GRAPH_OPTIONS = GraphOptions()
 
 
 def subtract_climatology(values: Any, months: Any) -> Any:
@@ -65,9 +78,9 @@ def sum_weighted_tile(tile: Any, block_id: Any, weights: Any, tile_rows: int) ->
     return sum_weighted(tile, weights[start : start + tile.shape[1]])[:, None, :]
 
 
-def create_stores(inputs: JobInputs, output_directory: Path) -> tuple[Any, Any]:
-    """Create both stores with one uncompressed chunk per tile."""
-    create_array = partial(zarr.create_array, dtype="float32", fill_value=np.nan, compressors=None)
+def create_stores(inputs: JobInputs, output_directory: Path, compressor: Any = None) -> tuple[Any, Any]:
+    """Create both stores with one chunk per tile."""
+    create_array = partial(zarr.create_array, dtype="float32", fill_value=np.nan, compressors=compressor)
     step_count, *grid_shape = inputs.shape
     return (
         create_array(output_directory / TREND_STORE, shape=grid_shape, chunks=inputs.tile_shape),
@@ -146,6 +159,7 @@ def run_graph_job(
     singular_cell: tuple[int, int],
     output_directory: Path | None,
     timer: StepTimer,
+    graph_options: GraphOptions = DEFAULT_GRAPH_OPTIONS,
 ) -> JobResult:
     """Run with da, which is dask.array or dask_array. Without output_directory it writes nothing."""
     is_precise, is_blockwise = "precise" in variant, "blockwise" in variant
@@ -160,13 +174,14 @@ def run_graph_job(
     with timer.measure_step("rechunk"):
         # A new name keeps a run from reusing results of the previous one. np.asarray keeps the optimizer from
         # pushing the rechunk into the reads, after which every tile would read the whole archive.
-        read_chunks = (
-            {"chunks": (-(-inputs.shape[0] // BAND_COUNT), *inputs.shape[1:])} if is_blockwise else {}
-        )
+        read_step_count = graph_options.read_step_count or -(-inputs.shape[0] // BAND_COUNT)
+        read_chunks = {"chunks": (read_step_count, *inputs.shape[1:])} if is_blockwise else {}
         anomaly = da.from_zarr(str(archive), name=f"archive-{uuid4().hex}", **read_chunks)
         anomaly = anomaly.map_blocks(np.asarray, meta=meta)
         options = SINGLE_STAGE_RECHUNK if is_blockwise else {}
-        if is_blockwise and inputs.tile_count > MIN_TILE_COUNT_FOR_BANDS:
+        if graph_options.rechunk_method:
+            options = {"method": graph_options.rechunk_method}
+        elif is_blockwise and inputs.tile_count > MIN_TILE_COUNT_FOR_BANDS:
             tile_rows = inputs.tile_shape[0]
             band_rows = tile_rows * -(-inputs.shape[1] // (tile_rows * BAND_COUNT))
             anomaly = anomaly.rechunk((-1, band_rows, -1), **options).map_blocks(np.asarray, meta=meta)
@@ -229,7 +244,7 @@ def run_graph_job(
             station_series = station_series if is_precise else results[3]
             writes = None
         else:
-            stores = create_stores(inputs, output_directory)
+            stores = create_stores(inputs, output_directory, graph_options.compressor)
             writes = da.store([trend, anomaly], list(stores), lock=False, compute=False)
         station_series, sums, _ = da.compute(station_series, sums, writes, scheduler=peer.client)
     sums = sums.reshape(len(sums), -1, 2).sum(axis=1)
