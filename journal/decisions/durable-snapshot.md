@@ -25,8 +25,18 @@ the snapshot is the set of bindings with `is_durable`, so the catalogs of all re
 | The exit | Ignores the drops since the last call, and the background timer does not send them | Any order of release is ambiguous, because the return from `main()` looks like `del` |
 | `close()` after a reported error | Raises only for a value that was written since | `with` would raise a second time in each program that has handled the error, and in each later client |
 
-A snapshot holds an expression as its description. So that `total = total + opened` does not make a durable sum depend on a
-file, a client with a snapshot evaluates such a function at its line if it fits.
+A snapshot holds an expression as its description, so `x = x + opened` could exchange a durable value for one that needs a file.
+The driver cannot tell which array replaces which. So the snapshot does not advance while both hold: an array that was durable and
+independent of files at the last sync is gone, and a result computed from files is live. The next sync stores all such results, or raises.
+
+| Rejected | Why |
+| --- | --- |
+| Evaluate `stored + opened` at its line if it fits (the first rule) | It lost `x` if the sum did not fit, if `opened` was larger, or if `x` was `zeros` |
+| Store every array over a file at each sync | No program could keep an archive open after a durable sync. Opened variables and selections are therefore exempt |
+| Block only for a description that alone holds a stored operand | `zeros + opened` has none, and `opened - opened.mean()` has one |
+| Count the drop of any array of the snapshot | Whether a temporary is in it depends on the time of a background commit, and so would the error |
+
+The price: a loop that rebinds a durable array beside a live result that does not fit must call `sync(allow_references=True)` once.
 
 `publish` and a durable sync raise for an opened variable that would stay a reference, unless `allow_references=True`.
 An assignment to a source that a later client cannot open is stored, or refused at its line. Variables of strings were

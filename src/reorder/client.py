@@ -221,7 +221,7 @@ class Client:
         """Wait until every launch has committed, and raise the error of the earliest one that failed.
 
         With durable=True, also write a snapshot of every live array to the disks, which each later commit
-        advances. An opened variable that does not fit raises, unless allow_references is set.
+        advances. An array that needs its file and does not fit can raise, unless allow_references is set.
         """
         self.session.check_open()
         with self.session.lock:
@@ -230,7 +230,7 @@ class Client:
                 check_durable_storage(self.session)
                 make_arrays_durable(self.session, allow_references)
             else:
-                self.session.sync()
+                self.session.sync(allow_references=allow_references)
 
     def register_setup(self, function: Callable[[], object]) -> None:
         """Sync, and call function here and once in each executor, including later ones, before later tasks.

@@ -2,10 +2,13 @@
 
 import operator
 import shutil
-from contextlib import suppress
+import subprocess
+import sys
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
+import zarr
 
 import reorder as ro
 from tests.support import wait_until
@@ -17,7 +20,9 @@ def upload_ones():
 
 @pytest.fixture
 def cluster():
-    with ro.LocalCluster(nodes=2, executors_per_node=1, memory_limit="256MiB") as cluster:
+    with ro.LocalCluster(
+        nodes=2, executors_per_node=1, memory_limit="256MiB", disk_limit="256MiB"
+    ) as cluster:
         yield cluster
 
 
@@ -124,17 +129,92 @@ def test_large_durable_array_outlasts_the_file_of_its_update(small_client, tmp_p
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=ro.SourceChangedError, reason="the sum commits as a description")
-@pytest.mark.parametrize("fraction", [0.01, 0.6])
-def test_durable_array_is_not_replaced_by_an_expression_over_a_file(small_client, tmp_path, fraction):
-    state = create_array_of_capacity(small_client, fraction)
-    small_client.sync(durable=True)
-    ro.to_zarr(np.broadcast_to(state, (2 if fraction < 0.5 else 1, *state.shape)), tmp_path / "day")
-    with suppress(ro.ClusterMemoryError):
-        state = state + ro.from_zarr(tmp_path / "day")
-        small_client.sync()
+@pytest.mark.parametrize("update", ["broadcast", "zeros", "zeros in place", "earlier sync", "close"])
+def test_durable_array_is_not_replaced_by_an_expression_over_a_file(cluster, tmp_path, update):
+    with ro.connect(cluster) as client:
+        ro.to_zarr(ro.ones((2, 1000)), tmp_path / "day")
+        state = ro.zeros((2, 1000)) if "zeros" in update else ro.asarray(np.zeros(1000))
+        client.sync(durable=True)
+        add = operator.iadd if update == "zeros in place" else operator.add
+        updated = add(state, ro.from_zarr(tmp_path / "day"))
+        if update == "earlier sync":
+            client.sync()
+        del state
+        if update != "close":
+            client.sync()
+            shutil.rmtree(tmp_path / "day")
+    shutil.rmtree(tmp_path / "day", ignore_errors=True)
+    with ro.connect(cluster) as client:
+        (updated,) = client.recover_arrays().values()
+        np.testing.assert_array_equal(updated, np.ones((2, 1000)))
+
+
+EXITING_PROGRAM = """
+import sys
+import numpy as np
+import reorder as ro
+
+def main():
+    client = ro.connect(sys.argv[1])
+    state = ro.asarray(np.ones(1000))
+    client.sync(durable=True)
+    state = state + ro.from_zarr(sys.argv[2])
+    state[:1].compute()
+
+main()
+"""
+
+
+@pytest.mark.long
+def test_exit_stores_the_replacement_of_a_durable_array(cluster, tmp_path):
+    zarr.create_array(tmp_path / "day", data=np.ones(1000))
+    subprocess.run([sys.executable, "-c", EXITING_PROGRAM, cluster.address, tmp_path / "day"], check=True)
     shutil.rmtree(tmp_path / "day")
-    assert state.min().item() in (1, 2)
+    with ro.connect(cluster) as client:
+        assert max(array.sum().item() for array in client.recover_arrays().values()) == 2000
+
+
+def open_oversized_array(path):
+    zarr.create_array(path, shape=(1000, 1 << 17), chunks=(1, 1 << 17), dtype=float, fill_value=1)
+    return ro.from_zarr(path)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("is_later_client", [False, True])
+def test_replacement_that_does_not_fit_is_reported_and_keeps_the_snapshot(cluster, tmp_path, is_later_client):
+    with ro.connect(cluster) as client:
+        state = ro.asarray(np.arange(1 << 17))
+        client.sync(durable=True)
+        state = state + open_oversized_array(tmp_path / "day")
+        for _ in range(2):
+            with pytest.raises(ro.ClusterMemoryError, match=r"1,048,576,000 bytes from .*allow_references"):
+                client.sync()
+        shutil.rmtree(tmp_path / "day")
+        if is_later_client:
+            client.close()
+            cluster.restart()
+        with ro.connect(cluster) if is_later_client else nullcontext(client) as reader:
+            arrays = reader.recover_arrays()
+            (old_state,) = [array for label, array in arrays.items() if label.endswith("(snapshot)")]
+            np.testing.assert_array_equal(old_state, np.arange(1 << 17))
+
+
+@pytest.mark.long
+def test_oversized_arrays_over_files_do_not_block_other_updates(cluster, tmp_path):
+    with ro.connect(cluster) as client:
+        state = ro.asarray(np.zeros(1 << 17))
+        client.sync(durable=True)
+        opened = open_oversized_array(tmp_path / "archive")
+        state = state + opened[0]
+        client.sync()
+        anomaly = opened - state / 2
+        state += anomaly[0]
+        client.sync()
+        client.sync(allow_references=True)
+        state = state + anomaly[1]
+        client.sync()
+        cluster.restart()
+        assert np.all(np.asarray(state) == 2)
 
 
 @pytest.mark.long

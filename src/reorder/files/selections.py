@@ -5,7 +5,6 @@ A variable or a selection that does not fit raises, or with allow_references sta
 
 import gc
 from collections.abc import Container, Iterator, Sequence
-from contextlib import contextmanager
 from functools import reduce
 from math import prod
 from weakref import WeakKeyDictionary
@@ -137,15 +136,6 @@ def publish_values(
         _published_copies[session][name] = pairs
 
 
-@contextmanager
-def _suppress_shortage(session: Session) -> Iterator[None]:
-    """The caller has committed all else, so the rollback undoes nothing that the program must learn of."""
-    try:
-        yield
-    except ClusterMemoryError as error:
-        session.waiter.delivery.untrack_error(error)
-
-
 def _find_published_copy(session: Session, name: str, expression: Expression) -> Expression | None:
     """Return the stored copy of expression, if it is still published."""
     values = [item.value for item in session.registers.published.values() if item.value is not None]
@@ -178,7 +168,7 @@ def _read_large_references(
             with session.begin_launch("publish") as launch:
                 copies[index] = create_array(launch, stored, tiles)
         elif sizes[index] <= (free_bytes := session.get_free_bytes()):
-            with _suppress_shortage(session):
+            with session.suppress_shortage():
                 with session.begin_launch("publish", wait=True) as launch:
                     copy = create_array(launch, _store_values(launch, expression, tiles), tiles)
                 session.commit()
@@ -215,7 +205,7 @@ def _store_large_references(session: Session, keys: Container[str]) -> list[tupl
             free_bytes = min(free_bytes, int(disk_bytes) - session.channel.stored_bytes)
         if get_nbytes(selection) <= free_bytes:
             reference = register.get_value()
-            with _suppress_shortage(session):
+            with session.suppress_shortage():
                 _store_region(session, "sync", register, region)
                 session.sync(durable=True)
                 continue

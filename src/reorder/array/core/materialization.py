@@ -132,14 +132,7 @@ class MaterializationPolicy:
                 f"sources, above the limit of {MAX_LAUNCH_TERMS}; select with an array of indices, or call "
                 "persist() before selecting"
             )
-        return self._should_store_update(expression) or self.is_oversized(expression)
-
-    def _should_store_update(self, expression: Expression) -> bool:
-        """After `total = total + opened` or a concatenation, a durable array must not need the file."""
-        if not self._session.channel.snapshot.is_active or not (versions := set(get_versions(expression))):
-            return False
-        is_mainly_stored = 2 * sum(prod(version.shape) for version in versions) >= prod(expression.shape)
-        return self.can_keep(expression) or (is_mainly_stored and self.can_store(get_nbytes(expression)))
+        return self.is_oversized(expression)
 
     def should_store_selection(self, expression: Expression, base: Expression) -> bool:
         """A selection by indices from stored data is compacted, unless it repeats its elements."""
@@ -171,8 +164,6 @@ class MaterializationPolicy:
             for version in get_versions(child)
         ]
         file_size, stored_size = max([prod(child.shape) for child in files]), max(stored_sizes, default=0)
-        if file_size == stored_size and self._should_store_update(function):
-            return False
         if file_size == stored_size and self.can_keep(function):
             # Otherwise a loop whose sum has been stored once would keep growing around the same file.
             sizes = map(measure_expression, files)

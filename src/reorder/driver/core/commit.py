@@ -4,7 +4,7 @@ from collections import Counter
 
 from reorder.driver.core.cut_policy import MIN_LARGE_CUT_BYTES, Backlog, CutPolicy, CutUrgency
 from reorder.driver.core.dispatch import ENCODING_ERRORS, Dispatcher
-from reorder.driver.core.durability import SnapshotChange, make_snapshot_error
+from reorder.driver.core.durability import SnapshotChange, make_reference_error, make_snapshot_error
 from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.driver.core.tables import PendingCut, RenameTables
 from reorder.driver.entry import Entry
@@ -99,6 +99,8 @@ class Committer:
         attempt.durability_request, self.backlog = durability_request, Backlog(now)
         if snapshot.is_blocked(cut.values):
             self._record_snapshot_error(attempt, True, "an array that was not durable has been lost")
+        elif change.is_behind and (values := snapshot.find_blocking_values(tables.retired)):
+            attempt.snapshot_error = make_reference_error(values.values())
         elif durability_request is not None or change.is_behind:
             is_complete = durability_request is not None and durability_request.level == SyncLevel.DURABLE
             change = snapshot.plan_advance(tables.retired, cut.values, is_complete)

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from reorder.driver.core.descriptions import PAYLOAD_KEY_PREFIX
 from reorder.driver.launch import PART_SEPARATOR, PUBLISHED_PREFIX, Value
 from reorder.errors import ClusterError, ClusterMemoryError, DataLostError
-from reorder.primitives.expressions import get_nbytes
+from reorder.primitives.expressions import Expression, Source, get_nbytes, is_derived, iterate_leaves
 from reorder.protocol.cluster import Catalog
 from reorder.protocol.version import Version
 
@@ -39,6 +39,16 @@ def _get_name(key: str) -> str:
     return key.removeprefix(SNAPSHOT_PREFIX).partition(PART_SEPARATOR)[0]
 
 
+def _reads_file(value: Value) -> bool:
+    return any(type(leaf) is Source for leaf in iterate_leaves(value.expression))
+
+
+def _is_file_result(value: Value) -> bool:
+    """Return whether value needs a file, and is more than an opened variable or a selection of one."""
+    leaf_types = set(map(type, iterate_leaves(value.expression)))
+    return Source in leaf_types and (len(leaf_types) > 1 or is_derived(value.expression))
+
+
 class Snapshot:
     def __init__(self, catalog: Catalog, values: Mapping[str, Value]) -> None:
         self.superseded = {key: value for key, value in values.items() if key.startswith(SNAPSHOT_PREFIX)}
@@ -61,6 +71,27 @@ class Snapshot:
         self._versions = {catalog.versions[version_id] for version_id in catalog.durable_versions}
         self._confirmed_versions: set[Version] = set()
         """On the disk of every holder of this epoch."""
+        self._synced_keys: set[str] = set()
+        """The arrays that were durable at the last sync, and needed no file."""
+        self.record_sync(
+            {key.removeprefix(SNAPSHOT_PREFIX): values[key] for key in (*self.keys, *self.superseded)}
+        )
+        self.allowed_references: dict[str, Expression] = {key: values[key].expression for key in self.keys}
+        """By key, the expressions that may need their files."""
+
+    def record_sync(self, values: Mapping[str, Value]) -> None:
+        self._synced_keys = {key for key, value in values.items() if not _reads_file(value)}
+
+    def find_blocking_values(self, table: Mapping[str, Value]) -> dict[str, Value]:
+        """Return the results that need a file, if table has lost a synced array: any may have replaced it."""
+        values = {
+            key: value
+            for key, value in table.items()
+            if self.allowed_references.get(key) is not value.expression
+            and self._covers(key)
+            and _is_file_result(value)
+        }
+        return values if values and not self._synced_keys <= table.keys() - values.keys() else {}
 
     def forget_holders(self) -> None:
         self._confirmed_versions.clear()
@@ -94,9 +125,10 @@ class Snapshot:
         if not self._is_loss_handled and (self.superseded or self.select_pending_values(committed)):
             self.is_pinned = True
 
-    def unpin(self) -> None:
+    def unpin(self, committed: Mapping[str, Value]) -> None:
         """Call this once the program has committed its own references to the values of superseded."""
         self.is_pinned, self._is_loss_handled = False, True
+        self.record_sync(committed)
 
     def is_blocked(self, changed_keys: Iterable[str]) -> bool:
         """Return whether an advance would free values that is_pinned protects."""
@@ -136,6 +168,18 @@ class Snapshot:
         self.is_pinned &= change.is_behind
         self._versions.update(change.versions)
         self._confirmed_versions.update(change.versions)
+
+
+def make_reference_error(values: Iterable[Value]) -> ClusterError:
+    """Return the error for the values of Snapshot.find_blocking_values."""
+    labels = ", ".join(
+        sorted({f"{get_nbytes(item.expression):,} bytes from {item.origin.label}" for item in values})
+    )
+    return ClusterMemoryError(
+        "a durable array was dropped or overwritten, and these results need their files and could not be "
+        f"stored: {labels}. The previous durable snapshot stays, and client.recover_arrays() returns "
+        "its values. Drop the results, or call client.sync(allow_references=True) and keep their files"
+    )
 
 
 def make_snapshot_error(is_lost: bool, detail: str, pending_values: Iterable[Value]) -> ClusterError:

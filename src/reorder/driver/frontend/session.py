@@ -24,8 +24,14 @@ from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.faults import ArrayFactory, Fault, FaultHistory, label_registers
 from reorder.driver.frontend.front_end import FrontEnd
 from reorder.driver.frontend.registers import FORWARDED_PREFIX
-from reorder.driver.launch import PUBLISHED_PREFIX, Register, create_register
-from reorder.errors import SHUTDOWN_MESSAGE, ClusterError, DataLostError, LaunchCancelledError
+from reorder.driver.launch import PUBLISHED_PREFIX, Register, Value, create_register
+from reorder.errors import (
+    SHUTDOWN_MESSAGE,
+    ClusterError,
+    ClusterMemoryError,
+    DataLostError,
+    LaunchCancelledError,
+)
 from reorder.primitives.expressions import (
     Expression,
     Reader,
@@ -107,17 +113,27 @@ class Session(FrontEnd):
             self.enter_sync_point()
             self.waiter.wait_for_level(SyncLevel.COMMITTED)
 
-    def sync(self, durable: bool = False) -> None:
+    def sync(self, durable: bool = False, allow_references: bool = False) -> None:
         """Like commit, but raise if the durable snapshot cannot advance."""
         self.check_open()
         with self.lock:
             if durable:
                 self.enter_sync_point()
                 self._store_derived_arrays()
-                self._advance_snapshot(SyncLevel.DURABLE)
             else:
                 self.commit()
+            if durable or allow_references:
+                self.channel.snapshot.allowed_references = {
+                    item.key: item.get_value().expression
+                    for item in self.get_registers()
+                    if allow_references or item.key not in self.registers.orphans
+                }
+            if durable:
+                self._advance_snapshot(SyncLevel.DURABLE)
+            else:
                 self._check_snapshot(repeats_error=self.channel.snapshot.is_active)
+            if self.channel.snapshot.is_active:
+                self.inspect_core(lambda core: core.tables.snapshot.record_sync(core.tables.committed))
 
     def _check_snapshot(self, repeats_error: bool) -> None:
         """Without repeats_error, raise only for a value that the program does not know to be volatile."""
@@ -133,9 +149,27 @@ class Session(FrontEnd):
             )
 
         if self.channel.snapshot.is_behind:
-            self._advance_snapshot(
-                SyncLevel.SNAPSHOT, repeats_error or self.inspect_core(has_unreported_values)
-            )
+            if raises := repeats_error or self.inspect_core(has_unreported_values):
+                self._store_blocking_arrays()
+            self._advance_snapshot(SyncLevel.SNAPSHOT, raises)
+
+    def _find_blocking_values(self) -> dict[str, Value]:
+        return self.inspect_core(lambda core: core.tables.snapshot.find_blocking_values(core.tables.retired))
+
+    def _store_blocking_arrays(self) -> None:
+        """If one does not fit, the next cut reports it. The exit has released the registers of main()."""
+        registers = {register.key: register for register in self.get_registers()}
+        for key, value in self._find_blocking_values().items():
+            with self.suppress_shortage():
+                self._store_array(registers.get(key) or Register(self, key, value))
+
+    @contextmanager
+    def suppress_shortage(self) -> Iterator[None]:
+        """The caller has committed all else, so the rollback undoes nothing that must be reported."""
+        try:
+            yield
+        except ClusterMemoryError as error:
+            self.waiter.delivery.untrack_error(error)
 
     def _advance_snapshot(self, level: SyncLevel, raises: bool = True) -> bool:
         """Return whether a lost array has prevented it."""
@@ -158,9 +192,12 @@ class Session(FrontEnd):
         unheld_keys = self.faults.get_unheld_keys() | set(self.registers.orphans)
         for register in self.get_registers():
             if register.key not in unheld_keys and is_derived(register.get_value().expression):
-                with self.begin_launch("sync", wait=True) as launch:
-                    value = register.get_value()
-                    launch.assign(register, launch.evaluate(value.expression, value.tiles))
+                self._store_array(register)
+
+    def _store_array(self, register: Register) -> None:
+        with self.begin_launch("sync", wait=True) as launch:
+            value = register.get_value()
+            launch.assign(register, launch.evaluate(value.expression, value.tiles))
 
     def wait_until_observable(self, except_held: bool = False) -> None:
         """Wait until the results of every launch may reach the program, or raise the first error.
@@ -312,7 +349,7 @@ class Session(FrontEnd):
         return publication.get_names(self)
 
     def detect_snapshot_loss(self, operation: str) -> bool:
-        """Advance a stale snapshot. Return True if a lost array pins it instead. Hold the lock."""
+        """Advance a stale snapshot. Return True if a lost array or a file pins it instead. Hold the lock."""
         snapshot, is_lost = self.channel.snapshot, False
         if (
             snapshot.is_behind
@@ -321,6 +358,8 @@ class Session(FrontEnd):
         ):
             self.enter_sync_point(operation)
             is_lost = self._advance_snapshot(SyncLevel.SNAPSHOT, raises=False)
+            if snapshot.superseded and self._find_blocking_values():
+                snapshot.is_pinned = True
         return is_lost or snapshot.is_pinned
 
     def recover_arrays(self) -> dict[str, Any]:
@@ -357,7 +396,7 @@ class Session(FrontEnd):
             apply_steps([(setattr, snapshot, "is_active", True), *steps])
             self.waiter.wait_for_level(SyncLevel.COMMITTED)
             self._reported_values = self.inspect_core(lambda core: dict(core.tables.committed))
-        self.inspect_core(lambda core: snapshot.unpin())
+        self.inspect_core(lambda core: snapshot.unpin(core.tables.committed))
         return keys
 
     def inspect_core(self, function: Callable[[DriverCore], Result]) -> Result:
