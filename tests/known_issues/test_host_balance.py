@@ -1,4 +1,4 @@
-"""After a host with two nodes returns, a full node of another host keeps more than its quota of shards."""
+"""After a host with two nodes returns, no full node of another host keeps more than its quota of shards."""
 
 from collections import Counter
 
@@ -8,10 +8,8 @@ from reorder.coordinator.shard_map import choose_shards_per_executor, update_sha
 from reorder.protocol.cluster import Member
 from tests.unit.storage_harness import MIB
 
-EXCEEDS_QUOTA = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a full node receives no backup")
 
-
-@pytest.mark.parametrize("full_ids", ["", pytest.param("cd", marks=EXCEEDS_QUOTA)])
+@pytest.mark.parametrize("full_ids", ["", "cd"])
 def test_shards_are_balanced_after_all_nodes_return(full_ids):
     hosts = {"a": "host-0", "b": "host-0", "c": "host-1", "d": "host-2"}
     members = {name: Member(name, 0, name, host, host, 1, MIB, MIB, ()) for name, host in hosts.items()}

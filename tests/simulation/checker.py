@@ -47,7 +47,9 @@ class _PendingError(NamedTuple):
 
 class CheckedProgram:
     def __init__(self, seed, scenario, stdout, trace):
-        self.cluster = SimulatedCluster(seed, mean_task_time=scenario.mean_task_time)
+        self.cluster = SimulatedCluster(
+            seed, scenario.node_count, scenario.mean_task_time, domain_count=scenario.domain_count
+        )
         self.cluster.max_read_seconds = scenario.max_read_seconds
         self.statistics = Counter()
         profile = self._profile = scenario.profile

@@ -41,7 +41,8 @@ class DrainableNode(SimulatedNode):
 
 
 class SimulatedCluster:
-    def __init__(self, seed, node_count=None, mean_task_time=None, memory_bytes=None):
+    def __init__(self, seed, node_count=None, mean_task_time=None, memory_bytes=None, domain_count=0):
+        """With domain_count, each node has its own host, and the hosts have that many labels."""
         self.scheduler = Scheduler(seed)
         random = self._random = self.scheduler.random
         self.network = SimulatedNetwork(self.scheduler, random.choice([0.0001, 0.0003, 0.003]))
@@ -64,6 +65,7 @@ class SimulatedCluster:
         """Those whose drain has started."""
         self._memory_bytes = memory_bytes or random.choice([1 << 10, 1 << 20, 1 << 20])
         self._numbers = count(1)
+        self._domain_count = domain_count
         self._deadline = PROGRESS_TIMEOUT
         node_count = node_count or random.choice([2, 3, 3, 4, 4, 5, 7])
         self._host_count = random.choice([1, 2, 3, node_count])
@@ -74,7 +76,7 @@ class SimulatedCluster:
 
     def add_node(self):
         number = next(self._numbers)
-        host = f"host-{number % self._host_count}"
+        host = f"host-{number if self._domain_count else number % self._host_count}"
         executor_count = self._random.choice([1, 1, 2])
         self.start_node(f"node-{number}", f"node:{number}", host, executor_count, NodeDisk())
 
@@ -87,6 +89,7 @@ class SimulatedCluster:
             host,
             executor_count,
             self._memory_bytes,
+            f"rack-{int(host.rpartition('-')[2]) % self._domain_count}" if self._domain_count else "",
         )
         self.nodes[node_id] = DrainableNode(self, member, disk)
 
@@ -159,11 +162,11 @@ class SimulatedCluster:
             for node_id in membership_adapter.get_holders(self.coordinators, shard)
         )
 
-    def has_every_block(self):
-        """Return whether some node has an intact copy of each committed block."""
+    def has_every_block(self, excluded_nodes=()):
+        """Return whether some other node has an intact copy of each committed block."""
         versions = membership_adapter.get_catalog(self.coordinators).versions.values()
         return all(
-            any(node.store.has_intact_copy(key) for node in self.nodes.values())
+            any(node.store.has_intact_copy(key) for node in self.nodes.values() if node not in excluded_nodes)
             for key, _ in iterate_block_keys(versions)
         )
 

@@ -2,7 +2,7 @@
 
 from enum import IntEnum
 
-from tests.simulation import node_adapter
+from tests.simulation import membership_adapter, node_adapter
 from tests.simulation.block_stores import NodeDisk
 
 PREEMPTION_SECONDS = 15.0
@@ -273,6 +273,40 @@ class FaultInjector:
             for node in victims:
                 self._restart_node(node, is_power_loss)
             self._restart_coordinator(is_power_loss=is_power_loss)
+
+    def _lose_domain(self):
+        nodes = list(self._cluster.nodes.values())
+        label = self._choose_node().member.failure_domain
+        victims = [node for node in nodes if node.member.failure_domain == label]
+        if len(victims) <= len(nodes) // 2:
+            is_power_loss = self._random.random() < 0.5
+            for node in victims:
+                self._restart_node(node, is_power_loss)
+            self._restart_coordinator(is_power_loss=is_power_loss)
+
+    def _preempt_hosts(self):
+        """A quarter of the nodes or more get notice, and are killed once that loses no committed block."""
+        nodes = list(self._cluster.nodes.values())
+        victims = self._random.sample(nodes, self._random.randint(len(nodes) // 4, len(nodes) // 2))
+        for node in victims:
+            self._trace("node", node.member.node_id)
+            self._cluster.drained_members.add(node.member)
+            node.start_drain()
+        self._call_later(0.02, self._end_preemption, victims)
+
+    def _end_preemption(self, victims):
+        cluster = self._cluster
+        draining_ids = membership_adapter.get_draining_ids(cluster.coordinators)
+        if not (
+            all(node.has_exited or node.member.node_id in draining_ids for node in victims)
+            and cluster.has_every_block(victims)
+        ):
+            self._call_later(0.02, self._end_preemption, victims)
+            return
+        for node in victims:
+            node.process.kill(is_silent=self._random.random() < 0.25)
+            del cluster.nodes[node.member.node_id]
+            self._call_later(self._draw_duration(), cluster.add_node)
 
     def _restart_all_nodes(self):
         for node in list(self._cluster.nodes.values()):

@@ -1,7 +1,11 @@
 """The whole-system simulator's only access to the internals of the coordinators."""
 
+from reorder.coordinator import partner_graph, shard_map
 from reorder.coordinator.config import ClusterSettings
 from reorder.protocol.cluster import Member, get_software_versions
+
+FEW_PARTNER_CONSTANTS = ((shard_map, "MAX_UNLIMITED_HOST_COUNT", 2), (partner_graph, "MIN_PAIR_LIMIT", 0))
+"""A few hosts then have the shard map of a large cluster."""
 
 
 def make_cluster_settings(node_count):
@@ -10,9 +14,9 @@ def make_cluster_settings(node_count):
     )
 
 
-def make_member(node_id, incarnation, address, host, executor_count, memory_bytes):
-    versions = get_software_versions()
-    return Member(node_id, incarnation, address, host, host, executor_count, memory_bytes, 1 << 30, versions)
+def make_member(node_id, incarnation, address, host, executor_count, memory_bytes, failure_domain=""):
+    resources = (executor_count, memory_bytes, 1 << 30, get_software_versions())
+    return Member(node_id, incarnation, address, host, host, *resources, failure_domain=failure_domain)
 
 
 def get_stable_epoch(coordinators, members):
@@ -30,6 +34,11 @@ def get_stable_epoch(coordinators, members):
 
 def get_catalog(coordinators):
     return coordinators.get_leader().record.catalog
+
+
+def get_draining_ids(coordinators):
+    leader = coordinators.get_leader()
+    return leader.record.draining_ids if leader else []
 
 
 def get_holders(coordinators, shard):

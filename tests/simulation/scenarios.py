@@ -8,6 +8,7 @@ from tests.simulation.driver_adapter import (
     FREQUENT_FUSION_CONSTANTS,
     get_replay_constants,
 )
+from tests.simulation.membership_adapter import FEW_PARTNER_CONSTANTS
 
 
 class Scenario(NamedTuple):
@@ -23,6 +24,8 @@ class Scenario(NamedTuple):
     constants: tuple = ()
     """(module, name, value) triples."""
     max_read_seconds: float = 0.0
+    node_count: int | None = None
+    domain_count: int = 0
 
 
 MIXED_SCENARIOS = tuple(
@@ -45,8 +48,19 @@ _UNRETIRED_READERS = Scenario(
     ),
     mean_task_time=0.005,
 )
+_CORRELATED_FAILURES = Scenario(
+    Profile.SINGLE,
+    ("map", "stencil", "upload", "noise", "reduction", "assignment", "read", "sync", "save", "settle"),
+    ("lose_domain", "lose_domain", "preempt_hosts", "preempt_hosts", "replace_node"),
+    (("min_block_elements", 1),),
+    max_read_seconds=0.05,
+    node_count=8,
+    domain_count=3,
+)
 
 SCENARIOS = {
+    "correlated_failures": _CORRELATED_FAILURES,
+    "few_partners": _CORRELATED_FAILURES._replace(constants=FEW_PARTNER_CONSTANTS),
     "observed_values": Scenario(
         Profile.SINGLE,
         ("map", "chain", "accumulation", "noise", "failure", "read", "read", "cancel", "settle"),

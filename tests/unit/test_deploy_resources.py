@@ -98,7 +98,7 @@ def test_loopback_coordinators_keep_nodes_on_loopback():
 
 
 @pytest.mark.parametrize(
-    ("host_count", "expected"), [(1, [[0, 1, 2]]), (2, [[0, 2], [1]]), (4, [[0], [1], [2], []])]
+    ("host_count", "expected"), [(1, [[0, 1, 2]]), (2, [[0, 2], [1]]), (6, [[0], [], [1], [], [], [2]])]
 )
 def test_slurm_spreads_coordinators_over_hosts(host_count, expected):
     tasks = [SlurmTask("1.0.0", index, host_count) for index in range(host_count)]

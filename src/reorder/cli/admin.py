@@ -116,14 +116,18 @@ def _wait_for_locks(directories: list[Path], timeout: float) -> bool:
 def drain_members(names: tuple[str, ...], connection_file: Path, timeout: float) -> None:
     """Move the data of some nodes to the others, and return once they may be killed. They then exit.
 
-    NAME is a node id, or a host label for all of its nodes. Name every node that is to leave in one call.
+    NAME is a node id, or the label of a host or failure domain for all of its nodes. Name every node that is
+    to leave in one call.
     """
     connection = read_connection_file(connection_file)
     members = [entry.member for entry in get_status(connection).members]
     node_ids = [
         node_id
         for name in names
-        for node_id in [member.node_id for member in members if member.host == name] or [name]
+        for node_id in [
+            member.node_id for member in members if name in (member.host, member.failure_domain or None)
+        ]
+        or [name]
     ]
     drain_nodes(connection, node_ids, timeout)
     click.echo(f"Drained {', '.join(node_ids)}.")

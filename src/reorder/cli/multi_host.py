@@ -194,6 +194,7 @@ def run_coordinator(
 @_count_option
 @_interface_option
 @_local_directory_option
+@options.failure_domain_option
 @options.resource_options
 @options.make_policy_options()
 def run_slurm_task(
@@ -207,7 +208,7 @@ def run_slurm_task(
 ) -> None:
     """Run under `srun --ntasks-per-node=1`, with the connection file on a shared file system.
 
-    Every host runs nodes, and the first three also run a coordinator each.
+    Every host runs nodes, and the first, middle and last also run a coordinator each.
     """
     task = SlurmTask.read_environment(os.environ)
     advertised_host = get_interface_address(interface) if interface else socket.gethostname()

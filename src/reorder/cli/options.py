@@ -84,8 +84,15 @@ def make_policy_options(is_inherited: bool = False) -> Callable[[CommandFunction
     )
 
 
+failure_domain_option = click.option(
+    "--failure-domain",
+    metavar="LABEL",
+    help="Hosts that may fail together, such as a rack.  [default: Slurm's topology, or ranges of names]",
+)
+
 node_network_options = _combine_options(
-    click.option("--host-label", help="Failure domain.  [default: the host name]"),
+    click.option("--host-label", help="Copies of a block are on different hosts.  [default: the host name]"),
+    failure_domain_option,
     click.option(
         "--advertised-host",
         help="Address at which peers reach the nodes.  [default: that of the route to the coordinators]",

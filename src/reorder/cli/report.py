@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from reorder.coordinator.failure_domains import MAX_DOMAIN_SHARE, find_domain_labels
 from reorder.errors import ClusterError
 from reorder.notebook.markup import format_bytes
 from reorder.protocol.cluster import Member
@@ -23,6 +24,7 @@ def format_status(status: ClusterStatus, node_limit: int | None = None) -> str:
         ("Epoch", f"{status.epoch} ({status.epoch_reason})" if status.epoch_reason else str(status.epoch)),
         ("Coordinators", replicas),
         ("Nodes", f"{len(members)} on {len({member.host for member in members})} host(s)"),
+        *([("Domains", _describe_domains(members))] if any(item.failure_domain for item in members) else []),
         ("Executors", str(sum(member.executor_count for member in members))),
         (
             "Block memory",
@@ -57,6 +59,16 @@ def format_status(status: ClusterStatus, node_limit: int | None = None) -> str:
     omitted_count = len(members) - (len(rows) - 1)
     footer = f"\n... and {omitted_count} more" if omitted_count else ""
     return f"{_format_table(summary)}\n\n{_format_table(rows)}{footer}"
+
+
+def _describe_domains(members: list[Member]) -> str:
+    labels = set(find_domain_labels(members).values())
+    text = f"{len(labels)} whose loss the copies survive"
+    if large_labels := {member.failure_domain for member in members} - labels - {""}:
+        text += (
+            f"; not {', '.join(sorted(large_labels))}, which has over {MAX_DOMAIN_SHARE:.0%} of the storage"
+        )
+    return text
 
 
 class StatusCollector(Collector):

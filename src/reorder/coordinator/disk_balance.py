@@ -7,6 +7,7 @@ shards differ in size.
 from collections import Counter
 from operator import add
 
+from reorder.coordinator.failure_domains import HostTopology
 from reorder.coordinator.record import Record
 from reorder.coordinator.repair import RepairTracker
 from reorder.coordinator.shard_map import ShardRecord, set_holders
@@ -46,6 +47,12 @@ def relieve_members(
     total_sizes = _scale_to_stored_sizes(total_sizes, stored_sizes, repair)
     total_loads = _compute_loads(record, total_sizes)
 
+    topology = HostTopology(list(record.members.values()))
+
+    def spans_domains(node_ids: list[str]) -> bool:
+        hosts = [topology.host_numbers[node_id] for node_id in node_ids]
+        return len(hosts) == 1 or bool(topology.may_add_pair[hosts[0], hosts[1:]].any())
+
     def get_fill_fraction(member: Member, added_bytes: float = 0) -> float:
         return (loads[member.node_id] + added_bytes) / max(1, member.disk_bytes)
 
@@ -67,6 +74,7 @@ def relieve_members(
                 <= max_fraction * (member.memory_bytes + member.disk_bytes)
                 and member.node_id not in kept_ids
                 and member.host not in excluded_hosts
+                and (member.host == donor.host or spans_domains([*kept_ids, member.node_id]))
                 and member.has_data_directory >= donor.has_data_directory
             }
             receiver = min(fractions, key=fractions.__getitem__, default=None)

@@ -188,7 +188,10 @@ class Handover:
         """Return the members whose shards should move now. A failed disk may be what delays the commit."""
         is_due = self._requested_ids and (
             not self._requested_ids.isdisjoint(self._full_ids.union(self.disk_errors))
-            or (now - self._last_request_time >= DRAIN_DEBOUNCE and self._has_driver_committed(now))
+            or (
+                now - self._last_request_time >= DRAIN_DEBOUNCE
+                and (self._has_driver_committed(now) or self._is_committed_data_endangered())
+            )
         )
         return sorted(self._requested_ids) if is_due and self.has_receivers else []
 
@@ -254,6 +257,13 @@ class Handover:
 
     def _request_commit(self, now: float) -> None:
         self._request_time, self._request_cut_number = now, self._record.catalog.cut_number
+
+    def _is_committed_data_endangered(self) -> bool:
+        """Return whether each holder of some shard got SIGTERM, so that a wait would use up their notice."""
+        return bool(self._record.catalog.versions) and any(
+            len(shard.holders) > 1 and self._stopping_ids.issuperset(shard.holders)
+            for shard in self._record.shards
+        )
 
     def _has_driver_committed(self, now: float) -> bool:
         # The first cut after the request may have begun before it.

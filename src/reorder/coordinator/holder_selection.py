@@ -8,6 +8,8 @@ from random import Random
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.coordinator.failure_domains import HostTopology
+from reorder.coordinator.partner_backups import PartnerBackupSelector
 from reorder.protocol.cluster import Member
 
 PARTNER_COUNT = 8
@@ -51,16 +53,21 @@ class HolderSelector:
     """Call keep_holders for every shard, and then fill_holders. holder_lists is the result."""
 
     def __init__(
-        self, members: Sequence[Member], shard_count: int, replica_count: int, layer_count: int
+        self,
+        members: Sequence[Member],
+        topology: HostTopology,
+        shard_count: int,
+        replica_count: int,
+        layer_count: int,
     ) -> None:
         self.holder_lists: list[list[str]] = [[] for _ in range(shard_count)]
         self._node_ids = [member.node_id for member in members]
         self._layer_count = layer_count
         self._holder_count = min(replica_count, len(members))
         self._indices = {node_id: index for index, node_id in enumerate(self._node_ids)}
-        hosts, self._host_numbers = np.unique([member.host for member in members], return_inverse=True)
-        self._host_count = len(hosts)
-        self._hosts = {member.node_id: member.host for member in members}
+        self._topology = topology
+        self._hosts, self._host_count = topology.host_numbers, topology.host_count
+        self._host_numbers = np.array([self._hosts[node_id] for node_id in self._node_ids], np.int64)
         self._executor_counts = np.array([max(1, member.executor_count) for member in members])
         self._quotas = compute_quotas(members, shard_count, self._holder_count)
         self._limits = np.array([ceil(quota - _TIE_BREAK) for quota in self._quotas])
@@ -94,14 +101,25 @@ class HolderSelector:
             self._add_allowed_holders(number, previous_ids)
             holders[1:] = sorted(holders[1:], key=previous_ids.index)
 
-    def move_excess_backups(self, full_ids: Container[str]) -> None:
-        """Move backups away from the members that hold more than their quota, to others than full_ids."""
+    def move_excess_backups(
+        self, previous_lists: Sequence[tuple[str, ...]], full_ids: Container[str]
+    ) -> None:
+        """Move backups away from the members that hold more than their quota.
+
+        One of full_ids takes a shard that is new to it only within its quota, and does not also give one to
+        another of them.
+        """
         counts = self._get_counts()
         is_full = np.array([node_id in full_ids for node_id in self._node_ids])
+        has_given, has_taken = np.zeros((2, len(is_full)), bool)
         # In shard order, one primary would give all of its backups to the same node.
         numbers = Random(0).sample(range(len(self.holder_lists)), len(self.holder_lists))
-        # The first pass takes backups only from the layers in which a member has more than its average.
-        for min_layer_share in (1 / self._layer_count, 0):
+        # The first passes take backups only from the layers in which a member has more than its average.
+        for min_layer_share, keeps_partners in (
+            (1 / self._layer_count, True),
+            (1 / self._layer_count, False),
+            (0, False),
+        ):
             for number in numbers:
                 holders = self.holder_lists[number]
                 for node_id in holders[1:]:
@@ -112,8 +130,17 @@ class HolderSelector:
                         holders.remove(node_id)
                         costs = self._get_backup_costs(number)
                         if costs[index] < inf:
-                            costs[is_full & (np.arange(len(costs)) != index)] = inf
-                        self._add_holder(number, self._choose_cheapest(number, costs, (node_id,)))
+                            is_excluded = has_given | has_taken[index] | (self._loads + 1 > self._quotas)
+                            for kept_id in self._indices.keys() & {node_id, *previous_lists[number]}:
+                                is_excluded[self._indices[kept_id]] = False
+                            costs[is_full & is_excluded] = inf
+                            partners = self._partners[holders[0]]
+                            if keeps_partners and len({node_id, *partners}) >= PARTNER_COUNT:
+                                costs[[item not in (node_id, *partners) for item in self._node_ids]] = inf
+                        receiver_id = self._choose_cheapest(number, costs, (node_id,))
+                        self._add_holder(number, receiver_id)
+                        if receiver_id in full_ids and receiver_id not in (node_id, *previous_lists[number]):
+                            has_given[index] = has_taken[self._indices[receiver_id]] = True
 
     def spread_partners(self, full_ids: Container[str]) -> None:
         """Exchange backups within layers until a primary's shards are on as many partners as possible.
@@ -149,25 +176,39 @@ class HolderSelector:
     def _get_exchange_cost(self, number: int, node_id: str) -> float:
         """Return how many more pairs of shards share their ends if node_id becomes the last holder."""
         *others, old_id = holders = self.holder_lists[number]
-        partners, hosts = self._partners[holders[0]], self._hosts
+        partners, hosts, may_add_pair = self._partners[holders[0]], self._hosts, self._topology.may_add_pair
         if (
             node_id in holders
+            or (hosts[node_id] != hosts[old_id] and not may_add_pair[hosts[holders[0]], hosts[node_id]])
             or (hosts[node_id] != hosts[old_id] and any(hosts[node_id] == hosts[other] for other in others))
             or (node_id not in partners and len(partners) >= PARTNER_COUNT and partners[old_id] > 1)
         ):
             return inf
         return partners[node_id] - partners[old_id] + 1
 
-    def fill_holders(self, number: int, previous_ids: tuple[str, ...], former_ids: tuple[str, ...]) -> None:
+    def fill_holders(
+        self, number: int, previous_ids: tuple[str, ...], former_ids: tuple[str, ...], is_primary_only: bool
+    ) -> None:
         holders = self.holder_lists[number]
         if len(holders) == self._holder_count:
             return
         # A former holder that is a member probably has the blocks already.
-        self._add_allowed_holders(number, former_ids)
-        while len(holders) < self._holder_count:
+        self._add_allowed_holders(number, former_ids, is_kept=False)
+        while len(holders) < (1 if is_primary_only else self._holder_count):
             self._get_counts()
             costs = self._get_backup_costs(number) if holders else self._get_primary_costs(number)
             self._add_holder(number, self._choose_cheapest(number, costs, previous_ids))
+
+    def select_partner_backups(
+        self, previous_lists: Sequence[tuple[str, ...]], is_join: bool, full_ids: Container[str]
+    ) -> None:
+        quotas = dict(zip(self._node_ids, self._quotas.tolist(), strict=True))
+        selector = PartnerBackupSelector(
+            self.holder_lists, previous_lists, self._topology, quotas, self._layer_count
+        )
+        selector.select_backups(self._holder_count, is_join, full_ids)
+        self._counts = None
+        self._partners.clear()
 
     def require_holder(self, number: int, node_ids: set[str], previous_ids: tuple[str, ...]) -> None:
         """Make one of node_ids a holder. It replaces the holder on its own host, or else the last backup."""
@@ -177,6 +218,7 @@ class HolderSelector:
         self._get_counts()
         costs = (self._loads + 1) / self._quotas
         candidate_ids = sorted(node_ids.intersection(previous_ids) or node_ids)
+        costs += len(self.holder_lists) * ~self._topology.may_add_pair[hosts[holders[0]], self._host_numbers]
         added_id = min(candidate_ids, key=lambda node_id: costs[self._indices[node_id]])
         removed_id = max(reversed(holders), key=lambda node_id: hosts[node_id] == hosts[added_id])
         new_ids = [added_id if node_id == removed_id else node_id for node_id in holders]
@@ -186,12 +228,17 @@ class HolderSelector:
         for node_id in new_ids:
             self._add_holder(number, node_id)
 
-    def _add_allowed_holders(self, number: int, node_ids: tuple[str, ...]) -> None:
+    def _add_allowed_holders(self, number: int, node_ids: tuple[str, ...], is_kept: bool = True) -> None:
         holders, hosts = self.holder_lists[number], self._hosts
+        may_pair = self._topology.may_keep_pair if is_kept else self._topology.is_apart
         for node_id in node_ids:
             if len(holders) < self._holder_count and node_id in hosts and node_id not in holders:
                 used_hosts = {hosts[holder] for holder in holders}
-                if hosts[node_id] not in used_hosts or len(used_hosts) == self._host_count:
+                is_new_host = hosts[node_id] not in used_hosts or len(used_hosts) == self._host_count
+                is_last = 0 < len(holders) == self._holder_count - 1
+                backup_hosts = (hosts[holder] for holder in (*holders[1:], node_id))
+                spans_domains = not is_last or any(may_pair[hosts[holders[0]], host] for host in backup_hosts)
+                if is_new_host and spans_domains:
                     self._add_holder(number, node_id)
 
     def _add_holder(self, number: int, node_id: str) -> None:
@@ -236,6 +283,9 @@ class HolderSelector:
         is_host_excluded = len({self._hosts[holder] for holder in holders}) < self._host_count
         for index in map(self._indices.__getitem__, holders):
             costs[self._host_numbers == self._host_numbers[index] if is_host_excluded else index] = inf
+        is_allowed = self._topology.may_add_pair[self._hosts[holders[0]], self._host_numbers]
+        if (costs[is_allowed] < inf).any():
+            costs[~is_allowed] = inf
         partners = self._partners[holders[0]]
         partner_indices = [self._indices[node_id] for node_id in partners]
         for index, count in zip(partner_indices, partners.values(), strict=True):

@@ -4,10 +4,10 @@ With shards_per_executor = k, shard s is in layer s % k, and every layer has one
 with one block per executor occupies one layer, so each layer must be balanced by itself.
 
 Primaries follow the executor counts. Backups make each node's total proportional to its memory plus disk.
+The holders of a shard span failure domains.
 """
 
 import heapq
-import re
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Sequence
 from random import Random
@@ -16,7 +16,9 @@ from statistics import median_low
 from msgspec import Struct
 from msgspec.structs import replace
 
+from reorder.coordinator.failure_domains import HostTopology, split_digits
 from reorder.coordinator.holder_selection import PARTNER_COUNT, HolderSelector
+from reorder.coordinator.partner_graph import MAX_UNLIMITED_HOST_COUNT
 from reorder.protocol.cluster import Member
 
 
@@ -30,10 +32,6 @@ class ShardRecord(Struct, frozen=True, array_like=True, gc=False):
 
 def sort_members(members: Iterable[Member]) -> list[Member]:
     """Order by host and node id, comparing runs of digits as numbers."""
-
-    def split_digits(text: str) -> list[str | int]:
-        return [int(part) if index % 2 else part for index, part in enumerate(re.split(r"([0-9]+)", text))]
-
     return sorted(
         members, key=lambda member: (split_digits(member.host), split_digits(member.node_id), member.node_id)
     )
@@ -57,22 +55,27 @@ def update_shard_map(
     """Return the map for members, of which joined_ids were not members in the previous epoch.
 
     A former holder keeps a shard until it is copied, so two members without free space that exchange shards
-    would wait for each other. Therefore full_ids receive no backup for the sake of balance alone.
+    would wait for each other. Therefore no moves for the sake of balance form a cycle among full_ids.
     With is_persistent, each shard gets a holder with a data directory, if any member has one.
     """
     shards = _add_preferred_primaries(shards, members, joined_ids, layer_count)
     if len({member.host for member in members}) == 1:  # Batch jobs on one host still end separately.
         members = [replace(member, host=member.job_id) for member in members]
-    selector = HolderSelector(members, len(shards), replica_count, layer_count)
+    topology = HostTopology(members, bool(joined_ids))
+    selector = HolderSelector(members, topology, len(shards), replica_count, layer_count)
     # Layer 0 has a block of every array, so a node that is short of storage reaches its limit before it.
     numbers = sorted(range(len(shards)), key=lambda number: -(number % layer_count))
     for number in numbers:
         shard = shards[number]
         selector.keep_holders(number, shard.preferred_primary_id, shard.holders, bool(joined_ids))
+    has_few_partners = topology.host_count > max(MAX_UNLIMITED_HOST_COUNT, replica_count)
     for number in numbers:
-        selector.fill_holders(number, shards[number].holders, shards[number].former_holders)
-    if joined_ids:
-        selector.move_excess_backups(full_ids)
+        selector.fill_holders(number, shards[number].holders, shards[number].former_holders, has_few_partners)
+    previous_lists = [shard.holders for shard in shards]
+    if has_few_partners:
+        selector.select_partner_backups(previous_lists, bool(joined_ids), full_ids)
+    elif joined_ids:
+        selector.move_excess_backups(previous_lists, full_ids)
         selector.spread_partners(full_ids)
     persistent_ids = {member.node_id for member in members if member.has_data_directory}
     if is_persistent and persistent_ids:

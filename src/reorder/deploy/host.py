@@ -1,6 +1,7 @@
 """This host's part of a cluster that spans several hosts."""
 
 import dataclasses
+import os
 import socket
 from dataclasses import dataclass
 
@@ -11,6 +12,7 @@ from reorder.deploy.addresses import find_advertised_host, get_bind_host
 from reorder.deploy.directories import load_node_id
 from reorder.deploy.launcher import Launcher
 from reorder.deploy.resources import divide_resources, get_memory_domain
+from reorder.deploy.slurm import read_topology_label
 from reorder.node.config import NodeConfig
 from reorder.transport.address import parse_address
 from reorder.transport.credentials import ConnectionInfo
@@ -24,6 +26,7 @@ class NodeOptions:
     memory_limit: str | None = None
     disk_limit: str | None = None
     host_label: str | None = None
+    failure_domain: str | None = None
     advertised_host: str | None = None
     bind_host: str | None = None
     first_port: int = 0
@@ -55,6 +58,7 @@ def start_nodes(
             host=host,
             # A task that maps another node's memory restarts in each epoch, which any other job can start.
             memory_domain=get_memory_domain(host) + options.job_id,
+            failure_domain=options.failure_domain or read_topology_label(os.environ),
             bind_host=options.bind_host or get_bind_host(advertised_host),
             advertised_host=advertised_host,
             port=options.first_port + index if options.first_port else 0,

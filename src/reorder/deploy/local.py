@@ -6,7 +6,7 @@ import os
 import socket
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from importlib.util import find_spec
 from pathlib import Path
@@ -62,8 +62,10 @@ class LocalCluster:
             of the cluster in data_directory, but at least 2.
         executors_per_node: By default the nodes share the usable cores, with at least one executor each.
         disk_limit: Per node. By default 20 times memory_limit, or a share of the free disk if that is less.
-        hosts: A number of failure domains to spread the nodes over, or one label per node. Nodes with
+        hosts: A number of hosts to spread the nodes over, or one label per node. Nodes with
             different labels exchange data as if they were on different machines.
+        failure_domains: The label of a rack, or of another group that may fail together, by host label. By
+            default, ranges of the host labels are such groups.
         data_directory: Keeps the cluster's state, so that a later LocalCluster resumes from it. By default a
             temporary directory, which is removed.
         failure_timeout: Seconds of silence after which a node is evicted. By default that of the cluster in
@@ -83,6 +85,7 @@ class LocalCluster:
         executors_per_node: int | None = None,
         disk_limit: int | str | None = None,
         hosts: int | Sequence[str] | None = None,
+        failure_domains: Mapping[str, str] | None = None,
         data_directory: str | os.PathLike[str] | None = None,
         failure_timeout: float | None = None,
         driver_timeout: float = _DEFAULT_SETTINGS.driver_timeout,
@@ -100,10 +103,8 @@ class LocalCluster:
             driver_timeout=driver_timeout,
         )
         host_labels = _make_host_labels(hosts, nodes)
-        labels = list(dict.fromkeys(host_labels))
-        self._coordinator_hosts = (
-            labels[:MAX_COORDINATOR_COUNT] if len(labels) >= MAX_COORDINATOR_COUNT else []
-        )
+        domains = _check_failure_domains(failure_domains, host_labels)
+        self._coordinator_hosts = _choose_coordinator_hosts(host_labels, domains)
         self.resources = divide_resources(nodes, data_directory, executors_per_node, memory_limit, disk_limit)
         self.launcher = Launcher(data_directory, [*list_inherited_modules(), *preload])
         """Its pid is the ancestor of every process of the cluster."""
@@ -112,7 +113,13 @@ class LocalCluster:
         """Path of the connection file."""
         try:
             self._servers = LocalServers(
-                self.launcher, settings, self.resources, host_labels, advertised_host, startup_timeout
+                self.launcher,
+                settings,
+                self.resources,
+                host_labels,
+                domains,
+                advertised_host,
+                startup_timeout,
             )
             self.connection = self._servers.connection
             self._replica_count = self._servers.start_all().replica_count
@@ -201,18 +208,21 @@ class LocalCluster:
 
     # Hosts and the whole cluster
 
-    def kill_host(self, label: str) -> None:
-        """Kill every process with this host label at once.
+    def kill_host(self, label: str, *other_labels: str) -> None:
+        """Kill every process with one of these host labels at once.
 
-        With three or more labels, each of the first three also has a coordinator.
+        With three or more labels, the first three, in different failure_domains if possible, also have a
+        coordinator each.
         """
-        if label not in self.node_hosts:
-            raise ValueError(f"label={label!r} is not one of {list(dict.fromkeys(self.node_hosts))}")
+        labels = (label, *other_labels)
+        for label in labels:
+            if label not in self.node_hosts:
+                raise ValueError(f"label={label!r} is not one of {list(dict.fromkeys(self.node_hosts))}")
         servers = [
             *self._servers.node_hosts.items(),
             *zip(COORDINATOR_NAMES, self._coordinator_hosts, strict=False),
         ]
-        self.launcher.kill_servers([name for name, host in servers if host == label])
+        self.launcher.kill_servers([name for name, host in servers if host in labels])
 
     def restart(self) -> None:
         """Kill every process at once, and start them again from their data directories."""
@@ -304,6 +314,28 @@ def _select_name(names: list[str], index: int, role: str) -> str:
     if not -len(names) <= index < len(names):
         raise IndexError(f"{role} index={index} is out of range for {len(names)} {role}s")
     return names[index]
+
+
+def _check_failure_domains(domains: Mapping[str, str] | None, host_labels: list[str]) -> dict[str, str]:
+    """A further host is allowed, because add_node may use it."""
+    if domains is not None and not (
+        isinstance(domains, Mapping)
+        and all(isinstance(label, str) for label in domains.values())
+        and not domains.keys().isdisjoint(host_labels)
+    ):
+        labels = list(dict.fromkeys(host_labels))
+        raise ValueError(
+            f"failure_domains={domains!r} must map host labels, such as {labels[:3]}, to strings"
+        )
+    return dict(domains or {})
+
+
+def _choose_coordinator_hosts(host_labels: list[str], domains: dict[str, str]) -> list[str]:
+    first_hosts: dict[str, str] = {}
+    for host in host_labels:
+        first_hosts.setdefault(domains.get(host, host), host)
+    hosts = list(dict.fromkeys([*first_hosts.values(), *host_labels]))
+    return hosts[:MAX_COORDINATOR_COUNT] if len(hosts) >= MAX_COORDINATOR_COUNT else []
 
 
 def _make_host_labels(hosts: int | Sequence[str] | None, node_count: int) -> list[str]:

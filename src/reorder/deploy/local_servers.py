@@ -39,6 +39,7 @@ class LocalServers:
         settings: ClusterSettings,
         resources: NodeResources,
         host_labels: list[str],
+        failure_domains: dict[str, str],
         advertised_host: str,
         startup_timeout: float,
     ) -> None:
@@ -49,6 +50,7 @@ class LocalServers:
         self._directory = launcher.data_directory
         self._settings = settings
         self._resources = resources
+        self._failure_domains = failure_domains
         self._advertised_host = advertised_host
         self._bind_host = get_bind_host(advertised_host)
         self._startup_timeout = startup_timeout
@@ -144,6 +146,7 @@ class LocalServers:
             **dataclasses.asdict(self._resources),
             host=self.node_hosts[name],
             memory_domain=get_memory_domain(self.node_hosts[name]),
+            failure_domain=self._failure_domains.get(self.node_hosts[name], ""),
             bind_host=self._bind_host,
             advertised_host=self._advertised_host,
             port=port,

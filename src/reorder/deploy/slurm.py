@@ -67,8 +67,21 @@ class SlurmTask:
     def job_id(self) -> str:
         return self.step_id.partition(".")[0]
 
-    def get_coordinator_indices(self) -> range:
-        return range(self.host_index, MAX_COORDINATOR_COUNT, self.host_count)
+    def get_coordinator_indices(self) -> list[int]:
+        """Hosts that are far apart in Slurm's order are the least likely to share a failure domain."""
+        if self.host_count < MAX_COORDINATOR_COUNT:
+            return list(range(self.host_index, MAX_COORDINATOR_COUNT, self.host_count))
+        return [
+            index
+            for index in range(MAX_COORDINATOR_COUNT)
+            if index * (self.host_count - 1) // (MAX_COORDINATOR_COUNT - 1) == self.host_index
+        ]
+
+
+def read_topology_label(environment: Mapping[str, str]) -> str:
+    """Return the switches or the block above this host, or "" without a topology plugin of Slurm."""
+    levels = environment.get("SLURM_TOPOLOGY_ADDR_PATTERN", "node").split(".")
+    return ".".join(environment.get("SLURM_TOPOLOGY_ADDR", "").split(".")[: len(levels) - 1])
 
 
 @contextmanager

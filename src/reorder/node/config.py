@@ -38,6 +38,7 @@ class NodeConfig:
     disk_limit: int
     host: str
     memory_domain: str
+    failure_domain: str = ""
     bind_host: str = "127.0.0.1"
     advertised_host: str = "127.0.0.1"
     port: int = 0

@@ -110,6 +110,7 @@ class NodeServer:
             has_unverified_blocks=self._initial_position is None and bool(self._store.get_keys()),
             job_id=config.job_id,
             job_end_time=config.job_end_time,
+            failure_domain=config.failure_domain,
         )
         self._machine = NodeMachine(
             member,

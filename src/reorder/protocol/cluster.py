@@ -39,7 +39,7 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     address: str
     """host:port of the listener, which is also the peer name in the transport."""
     host: str
-    """Failure domain. The two copies of a shard are on different hosts where there are several."""
+    """The two copies of a shard are on different hosts where there are several."""
     memory_domain: str
     """Nodes with equal values can map each other's arenas."""
     executor_count: int
@@ -56,6 +56,8 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     """Of the batch job that the node runs in, if any."""
     job_end_time: float | None = None
     """Unix time of that job's wall time limit, as far as the node knew it when it started."""
+    failure_domain: str = ""
+    """Label of the hosts that may fail together with this one. See coordinator.failure_domains."""
 
 
 class Shard(Struct, frozen=True, array_like=True, gc=False):

@@ -44,10 +44,15 @@ class BlockCopier:
         """The live versions of which every holder must have its blocks."""
 
     def start_copy(
-        self, version: Version, block: int, repair_source: int | None = None, is_background: bool = False
+        self,
+        version: Version,
+        block: int,
+        repair_source: int | None = None,
+        is_background: bool = False,
+        is_repair: bool = False,
     ) -> BlockCopy:
         """Copy a block from its primary, or from the member with the index repair_source."""
-        copy = BlockCopy(version, block, repair_source is not None)
+        copy = BlockCopy(version, block, is_repair)
         self._copies[copy] = None
         if (
             repair_source is None
@@ -57,7 +62,7 @@ class BlockCopier:
         else:
             self._remote_copies[copy.key] = copy
             region = version.get_block_region(block)
-            is_commit_copy = not (copy.is_repair or is_background)
+            is_commit_copy = repair_source is None and not is_background
             copy.transfer = self._fetcher.fetch_part(
                 copy, version, block, region, repair_source, is_background, is_commit_copy=is_commit_copy
             )

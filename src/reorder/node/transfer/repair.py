@@ -2,6 +2,9 @@
 
 A shard counts as repaired, and its former holders discard their copies, only once its blocks of durable
 versions are on this node's disk, and those that it found there at start-up have passed their checksums.
+
+A draining node may be killed before it has sent everything. So a primary first fetches the blocks that only
+draining nodes have, and a backup takes them from the primary: each crosses a draining node's link once.
 """
 
 from collections import OrderedDict
@@ -9,6 +12,7 @@ from functools import partial
 
 from reorder.node.context import EpochContext
 from reorder.node.transfer.copying import BlockCopier, BlockCopy
+from reorder.node.transfer.draining_sources import DrainingSources
 from reorder.node.transfer.events import BlockFailure, CopyEnded
 from reorder.node.transfer.verification import SegmentVerifier
 from reorder.node.transfer.waiting import BlockWaiters
@@ -21,6 +25,9 @@ MAX_REPAIR_BYTES = 1 << 25
 MAX_REPAIR_TRANSFERS = 64
 REPAIR_RETRY_SECONDS = 5.0
 """After a repair has found no space."""
+
+_Sources = list[int | None]
+"""Indices of members. None is the primary once it has repaired the block, or else any other member."""
 
 
 class Repair:
@@ -37,8 +44,8 @@ class Repair:
         self._copier = copier
         self._verifier = verifier
         self._queue: OrderedDict[BlockKey, Version] = OrderedDict()
-        self._active: dict[BlockKey, tuple[BlockCopy, list[int]]] = {}
-        """The copy in flight, and the indices of the members to try if it fails."""
+        self._active: dict[BlockKey, tuple[BlockCopy, _Sources]] = {}
+        """The copy in flight, and the sources to try if it fails."""
         self._active_bytes = 0
         self._pending: dict[VersionId, dict[int, int]] = {}
         """version id -> block -> shard, for blocks that are queued, in flight, lost or unverified."""
@@ -52,7 +59,12 @@ class Repair:
         self._retry_time = 0.0
         self._complete_shards: list[int] = []
         """Shards that have no pending block and have not been reported."""
-        for version, block in context.iterate_held_blocks(catalog.versions.values()):
+        self._draining_sources = DrainingSources(context.view)
+        endangered_shards = self._draining_sources.by_shard.keys() & context.primary_shards
+        held_blocks = list(context.iterate_held_blocks(catalog.versions.values()))
+        if endangered_shards:
+            held_blocks.sort(key=lambda item: item[0].placement.get_shard(item[1]) not in endangered_shards)
+        for version, block in held_blocks:
             key, shard = (version.id, block), version.placement.get_shard(block)
             if version.id in catalog.durable_versions:
                 self._durable_keys.setdefault(shard, []).append(key)
@@ -137,15 +149,19 @@ class Repair:
         """Start the copy of key at once, if it is queued or delayed."""
         if (version := self._queue.pop(key, None) or self._delayed_blocks.pop(key, None)) is not None:
             shard = self._context.view.get_block_shard(version, key[1])
-            members = (*shard.holders, *shard.former_holders)
-            self._try_sources(version, key[1], [index for index in members if index != self._context.index])
+            draining = self._draining_sources.choose_sources(version.placement.get_shard(key[1]), key)
+            members = dict.fromkeys((*shard.holders, *draining, *shard.former_holders))
+            sources: _Sources = [index for index in members if index != self._context.index]
+            if draining and shard.holders[0] != self._context.index:
+                sources = [None]
+            self._try_sources(version, key[1], sources)
 
     def handle_copy_end(self, event: CopyEnded) -> None:
         if (key := (event.version.id, event.block)) in self._active:
             self._try_sources(event.version, event.block, self._remove_active(key)[1], event.failure)
 
     def _try_sources(
-        self, version: Version, block: int, sources: list[int], failure: BlockFailure | None = None
+        self, version: Version, block: int, sources: _Sources, failure: BlockFailure | None = None
     ) -> None:
         key = (version.id, block)
         if key in self._context.store:
@@ -155,12 +171,15 @@ class Repair:
             self.blocked_shards.add(version.placement.get_shard(block))
             self._waiters.announce_failure(key, failure)
         elif sources:
-            self._active[key] = (self._copier.start_copy(version, block, sources[0]), sources[1:])
+            self._active[key] = (
+                self._copier.start_copy(version, block, sources[0], is_repair=True),
+                sources[1:],
+            )
             self._active_bytes += version.get_region_nbytes(version.get_block_region(block))
         else:
             self._waiters.announce_loss(key)
 
-    def _remove_active(self, key: BlockKey) -> tuple[BlockCopy, list[int]]:
+    def _remove_active(self, key: BlockKey) -> tuple[BlockCopy, _Sources]:
         copy, sources = self._active.pop(key)
         self._active_bytes -= copy.version.get_region_nbytes(copy.version.get_block_region(key[1]))
         return copy, sources
