@@ -1,0 +1,106 @@
+"""The block store on an object store, and the function that opens a block store of either kind."""
+
+import errno
+import os
+import pickle
+from collections.abc import Collection, Mapping, Sequence
+from typing import Any, Self
+
+from zarr.abc.store import RangeByteRequest
+
+from reorder.files.locations import resolve_location
+from reorder.files.object_store.clients import make_client
+from reorder.files.object_store.credentials import pack_source
+from reorder.files.object_store.event_loop import run_concurrently, wait_for
+from reorder.files.object_store.store_client import StoreClient
+from reorder.primitives.block_store import BlockStore, Buffer, DirectoryBlockStore, RangeRead
+from reorder.primitives.payload import Payload
+from reorder.primitives.public_pickles import make_public_pickle
+from reorder.primitives.s3_variables import add_s3_variables_to_pickle
+
+_UNSATISFIABLE_RANGE_STATUS = 416
+
+
+class ObjectBlockStore(BlockStore):
+    """Stored descriptions name this class. An acknowledged write is durable, so sync has no effect.
+
+    Its pickle has the credentials, and opens connections when it is loaded. Send it with pack_payload.
+    """
+
+    is_remote = True
+
+    def __init__(self, client: StoreClient) -> None:
+        self._client = client
+        self.url = client.get_url()
+
+    def remove_credentials(self) -> Self:
+        if (data := make_public_pickle(pickle.dumps(self))) is None:
+            raise ValueError(f"url={self.url!r} cannot be stored without its credentials")
+        store: Self = pickle.loads(data)
+        return store
+
+    def add_credentials(self) -> Self:
+        store: Self = pickle.loads(add_s3_variables_to_pickle(pickle.dumps(self)))
+        return store
+
+    def pack_payload(self, value: object) -> Payload:
+        return pack_source(value)
+
+    def put_object(self, key: str, buffers: Sequence[Buffer], *, sync: bool = True) -> None:
+        wait_for(self._client.write_object(key, b"".join(buffers)))
+
+    def create_object(self, key: str, buffers: Sequence[Buffer], *, sync: bool = True) -> bool:
+        return wait_for(self._client.create_or_read(key, data := b"".join(buffers))) == data
+
+    def read_objects(self, keys: Sequence[str]) -> list[bytes | None]:
+        contents: dict[str, bytes | None] = {}
+
+        async def read_object(key: str) -> None:
+            contents[key] = await self._client.read_object(key)
+
+        wait_for(run_concurrently(read_object, set(keys)))
+        return [contents[key] for key in keys]
+
+    def read_ranges(self, ranges: Sequence[RangeRead]) -> None:
+        wait_for(run_concurrently(self._read_range, [item for item in ranges if item[2].nbytes]))
+
+    async def _read_range(self, item: RangeRead) -> None:
+        key, offset, buffer = item
+        stop = offset + buffer.nbytes
+        try:
+            data = await self._client.read_object(key, RangeByteRequest(offset, stop))
+        except OSError as error:
+            metadata = getattr(error.__cause__, "response", {}).get("ResponseMetadata", {})
+            if metadata.get("HTTPStatusCode") != _UNSATISFIABLE_RANGE_STATUS:
+                raise
+            data = b""
+        if data is None:
+            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), self.get_url(key))
+        if len(data) != buffer.nbytes:
+            raise self._make_truncation_error(key, stop)
+        buffer.cast("B")[:] = data
+
+    def list_objects(self, prefix: str = "") -> dict[str, int]:
+        return {key: info.size or 0 for key, info in wait_for(self._client.list_objects(prefix)).items()}
+
+    def list_names(self, prefix: str = "") -> list[str]:
+        self._client.invalidate_cache()
+        return wait_for(self._client.list_names(prefix))
+
+    def delete_objects(self, keys: Collection[str]) -> None:
+        wait_for(self._client.delete_objects(keys))
+
+
+def open_block_store(url: Any, storage_options: Mapping[str, Any] | None = None) -> BlockStore:
+    """url is a path, a URL of fsspec or a zarr Store. This sends no request, and creates nothing."""
+    location, prefix = resolve_location(url, storage_options)
+    if isinstance(location, str):
+        return DirectoryBlockStore(os.path.join(location, prefix).rstrip("/"))
+    root_client = make_client(location)
+    client = root_client.move_root(prefix) if prefix else root_client
+    if client is None or not client.is_writable_by_tasks:
+        raise ValueError(
+            f"url={root_client.get_url(prefix)!r} is not a store that the nodes can write; use a directory "
+            "on a shared file system, or an object store such as s3://"
+        )
+    return ObjectBlockStore(client)

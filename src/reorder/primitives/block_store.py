@@ -1,0 +1,190 @@
+"""Immutable objects outside the cluster, for scratch and checkpoints.
+
+files.object_store.block_store has the implementation for object stores, and open_block_store.
+"""
+
+import errno
+import os
+import secrets
+import shutil
+from abc import ABC, abstractmethod
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from itertools import groupby
+from pathlib import Path
+from typing import Self
+
+from reorder.durability import sync_ancestors, sync_path
+from reorder.primitives.payload import Payload, pack_importable
+
+Buffer = bytes | bytearray | memoryview
+RangeRead = tuple[str, int, memoryview]
+"""The key of an object, an offset in it, and the contiguous buffer that receives the bytes from there."""
+
+TEMPORARY_SUFFIX = ".tmp"
+
+
+class TruncatedObjectError(OSError):
+    """An object ends before the end of a requested range."""
+
+
+class BlockStore(ABC):
+    """A picklable handle. A key is a relative path with slashes. No reader sees a part of an object.
+
+    A confined executor can only read. A task that writes must belong to a launch with effects or staging.
+    """
+
+    url: str
+    """Has no credentials."""
+    is_remote: bool
+
+    def get_url(self, key: str) -> str:
+        return f"{self.url}/{key}"
+
+    def remove_credentials(self) -> Self:
+        """Return a handle that may be stored. It uses the credentials of the process that loads it."""
+        return self
+
+    def add_credentials(self) -> Self:
+        """Return a handle with the AWS_* variables that this program has set, which the nodes lack."""
+        return self
+
+    @abstractmethod
+    def pack_payload(self, value: object) -> Payload:
+        """Capture a source or a kernel that refers to this store. Coordinators receive no credentials."""
+
+    @abstractmethod
+    def put_object(self, key: str, buffers: Sequence[Buffer], *, sync: bool = True) -> None:
+        """Write the concatenation of buffers, and replace any object. sync makes it survive a power loss."""
+
+    @abstractmethod
+    def create_object(self, key: str, buffers: Sequence[Buffer], *, sync: bool = True) -> bool:
+        """Like put_object, but keep an existing object. Return False then, or True if its bytes are equal.
+
+        A repeated request cannot tell its own object from an equal one, so a lock needs unique contents.
+        """
+
+    @abstractmethod
+    def read_objects(self, keys: Sequence[str]) -> list[bytes | None]:
+        """Return whole objects, and None for each that does not exist."""
+
+    def read_object(self, key: str) -> bytes | None:
+        return self.read_objects([key])[0]
+
+    @abstractmethod
+    def read_ranges(self, ranges: Sequence[RangeRead]) -> None:
+        """Fill each buffer, or raise FileNotFoundError or TruncatedObjectError with the URL as filename."""
+
+    @abstractmethod
+    def list_objects(self, prefix: str = "") -> dict[str, int]:
+        """Return the sizes of all objects below prefix, by their keys relative to it.
+
+        On a file system this includes unfinished writes, whose keys end with TEMPORARY_SUFFIX.
+        """
+
+    @abstractmethod
+    def list_names(self, prefix: str = "") -> list[str]:
+        """Return the names of the objects and prefixes that are directly below prefix."""
+
+    @abstractmethod
+    def delete_objects(self, keys: Collection[str]) -> None:
+        """An object that does not exist is no error."""
+
+    def delete_prefix(self, prefix: str) -> None:
+        self.delete_objects([f"{prefix}/{key}" for key in self.list_objects(prefix)])
+
+    def _make_truncation_error(self, key: str, stop: int) -> TruncatedObjectError:
+        return TruncatedObjectError(errno.EIO, f"the object has fewer than {stop} bytes", self.get_url(key))
+
+
+@dataclass(frozen=True)
+class DirectoryBlockStore(BlockStore):
+    """Stored descriptions name this class. url is an absolute path. The file system must have hard links."""
+
+    url: str
+    is_remote = False
+
+    def pack_payload(self, value: object) -> Payload:
+        return pack_importable(value)
+
+    @contextmanager
+    def _write_temporary_file(self, path: str, buffers: Sequence[Buffer], sync: bool) -> Iterator[str]:
+        """The block gives the file the name path."""
+        directory, temporary_path = os.path.dirname(path), f"{path}.{secrets.token_hex(8)}{TEMPORARY_SUFFIX}"
+        if not os.path.isdir(directory):
+            os.makedirs(directory, exist_ok=True)
+            sync_ancestors(directory)
+        try:
+            with open(temporary_path, "xb") as file:
+                file.writelines(buffers)
+                if sync:
+                    file.flush()
+                    os.fsync(file.fileno())
+            yield temporary_path
+        finally:
+            with suppress(FileNotFoundError):
+                os.unlink(temporary_path)
+        if sync:
+            sync_path(directory)
+
+    def put_object(self, key: str, buffers: Sequence[Buffer], *, sync: bool = True) -> None:
+        with self._write_temporary_file(path := self.get_url(key), buffers, sync) as temporary_path:
+            os.rename(temporary_path, path)
+
+    def create_object(self, key: str, buffers: Sequence[Buffer], *, sync: bool = True) -> bool:
+        with self._write_temporary_file(path := self.get_url(key), buffers, sync) as temporary_path:
+            try:
+                os.link(temporary_path, path)
+            except FileExistsError:
+                # NFS reports this also for a request that it has repeated.
+                return os.stat(temporary_path).st_nlink > 1
+        return True
+
+    def read_objects(self, keys: Sequence[str]) -> list[bytes | None]:
+        return list(map(self._read_file, keys))
+
+    def _read_file(self, key: str) -> bytes | None:
+        try:
+            return Path(self.get_url(key)).read_bytes()
+        except FileNotFoundError:
+            return None
+
+    def read_ranges(self, ranges: Sequence[RangeRead]) -> None:
+        for key, object_ranges in groupby(ranges, lambda item: item[0]):
+            with open(self.get_url(key), "rb", buffering=0) as file:
+                for _, offset, buffer in object_ranges:
+                    stop, remainder = offset + buffer.nbytes, buffer.cast("B") if buffer.nbytes else None
+                    while remainder:
+                        if not (count := os.preadv(file.fileno(), [remainder], stop - len(remainder))):
+                            raise self._make_truncation_error(key, stop)
+                        remainder = remainder[count:]
+
+    def _scan_directory(self, prefix: str) -> list[os.DirEntry[str]]:
+        try:
+            return list(os.scandir(self.get_url(prefix)))
+        except FileNotFoundError:
+            return []
+
+    def list_objects(self, prefix: str = "") -> dict[str, int]:
+        sizes = {}
+        for entry in self._scan_directory(prefix):
+            if entry.is_dir():
+                inner_sizes = self.list_objects(os.path.join(prefix, entry.name))
+                sizes.update({f"{entry.name}/{key}": size for key, size in inner_sizes.items()})
+            else:
+                with suppress(FileNotFoundError):
+                    sizes[entry.name] = entry.stat().st_size
+        return sizes
+
+    def list_names(self, prefix: str = "") -> list[str]:
+        return [entry.name for entry in self._scan_directory(prefix)]
+
+    def delete_objects(self, keys: Collection[str]) -> None:
+        for key in keys:
+            Path(self.get_url(key)).unlink(missing_ok=True)
+
+    def delete_prefix(self, prefix: str) -> None:
+        super().delete_prefix(prefix)
+        # Only directories remain, and the objects of a task that is still writing.
+        shutil.rmtree(self.get_url(prefix), ignore_errors=True)
