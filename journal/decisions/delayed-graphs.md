@@ -27,6 +27,9 @@ The first version lost changes to arguments and globals silently, and ran a chai
 | Compare members by identity, and arrays by digest; fail the launch | Chosen. A failed launch prints nothing, and a confined one has had no effect, so the client can run the level. After an effect it raises |
 
 Pickles of other libraries' objects are compared only in a confined task, where a false positive costs time but raises no error.
+A result can hold an argument, or a view of one, that a later level changes. A confined chain therefore reports those parts, and its consumer
+compares them. The chain stays pending, so the client repeats it on the originals. Comparing the whole result instead was built and rejected: it
+refused a call that changes its own record beside an unchanged argument.
 Each chain reads its array arguments twice more. The 64 MiB limit of `ro.map` does not apply: a result of 4 GiB arrived.
 
 ## Timings

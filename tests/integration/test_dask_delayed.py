@@ -236,11 +236,28 @@ def test_effect_of_another_call_of_the_level_happens_once(client, tmp_path, step
         assert (items, (tmp_path / "calls").read_text()) == ([1], "called\n")
 
 
-@pytest.mark.xfail(strict=True, reason="the first level returns a copy of target")
-def test_change_through_the_result_of_an_earlier_level_reaches_the_client(client):
+@pytest.mark.parametrize("create_alias", [np.asarray, np.ravel, lambda array: {"values": array[:]}])
+@pytest.mark.parametrize("level_count", [1, 2])
+def test_change_through_the_result_of_an_earlier_level_reaches_the_client(client, create_alias, level_count):
+    def change_values(alias, index):
+        set_item(alias["values"] if isinstance(alias, dict) else alias, index)
+
     target = np.zeros(2)
-    delayed(set_item)(delayed(np.asarray)(target), delayed(int)("1")).compute()
+    alias = delayed(create_alias)(target)
+    if level_count == 2:
+        alias = delayed(lambda first, second: first)(alias, delayed(int)("0"))
+    compute_in_client(delayed(change_values)(alias, delayed(int)("1")))
     assert target[1] == 7
+
+
+@pytest.mark.filterwarnings("error:.*runs in the client")
+def test_change_beside_an_alias_stays_on_the_nodes(client):
+    def add_pid(record, key):
+        record[key] = os.getpid()
+        return record[key]
+
+    record = delayed(lambda array: {"values": array})(np.zeros(2))
+    assert delayed(add_pid)(record, delayed(int)("1")).compute() != os.getpid()
 
 
 @pytest.mark.xfail(strict=True, reason="a level with effects does not compare objects of other libraries")

@@ -55,6 +55,8 @@ class Chain(NamedTuple):
     inputs: dict[Any, Any]
     private_keys: list[Any]
     """Of the results that only this chain uses, and may therefore change."""
+    aliases: list[Any]
+    """The parts of those results that an earlier call has taken from its arguments."""
 
 
 class _ClientRequiredError(Exception):
@@ -127,15 +129,17 @@ def compute_graph(local_scheduler: Original, expression: Any, keys: Any, **optio
     use_counts = Counter(key for task in pending.values() for key in task.dependencies)
     use_counts.update(output_keys)
     private_keys = {key for key in pending if use_counts[key] == 1}
+    aliases = Graph()
     for level in _iterate_levels(pending, use_counts):
         try:
-            results = _map_chains(level, values, private_keys)
+            results = _map_chains(level, values, private_keys, aliases)
         except _ClientRequiredError as error:
             reason = str(error)
             break
         for tasks in reversed(level):
-            values[tasks[-1].key] = results.pop().value
-            for task in tasks:
+            values[tasks[-1].key], aliases[tasks[-1].key] = results.pop().value
+            # A chain with aliases stays pending, so that the client can repeat it on the originals.
+            for task in () if aliases[tasks[-1].key] else tasks:
                 for key in pending.pop(task.key).dependencies:
                     use_counts[key] -= 1
                     if not use_counts[key]:
@@ -146,7 +150,7 @@ def compute_graph(local_scheduler: Original, expression: Any, keys: Any, **optio
             RuntimeWarning,
             stacklevel=1,
         )
-        return local_scheduler(pending | {key: DataNode(key, values[key]) for key in values}, keys)
+        return local_scheduler({key: DataNode(key, values[key]) for key in values} | pending, keys)
     return nested_get(keys, values)  # type: ignore[no-untyped-call]
 
 
@@ -199,7 +203,7 @@ def _iterate_levels(tasks: Graph, use_counts: Mapping[Any, int]) -> Iterator[lis
         yield levels[depth]
 
 
-def _map_chains(level: list[list[Any]], values: Graph, private_keys: set[Any]) -> list[Any]:
+def _map_chains(level: list[list[Any]], values: Graph, private_keys: set[Any], aliases: Graph) -> list[Any]:
     input_keys = [{key for task in tasks for key in task.dependencies if key in values} for tasks in level]
     counts = Counter(key for keys in input_keys for key in keys)
     shared_inputs = {
@@ -207,7 +211,10 @@ def _map_chains(level: list[list[Any]], values: Graph, private_keys: set[Any]) -
     }
     chains = [
         Chain(
-            tasks, {key: values[key] for key in keys if key not in shared_inputs}, list(keys & private_keys)
+            tasks,
+            {key: values[key] for key in keys if key not in shared_inputs},
+            list(keys & private_keys),
+            [item for key in keys & private_keys for item in aliases[key]],
         )
         for tasks, keys in zip(level, input_keys, strict=True)
     ]
@@ -221,11 +228,11 @@ def _map_chains(level: list[list[Any]], values: Graph, private_keys: set[Any]) -
 
 
 def run_chain(shared_inputs: Graph, chain: Chain) -> Any:
-    """Return the result of the last task. This runs in an executor."""
+    """Return the result of the last task, and its aliases if the chain can be repeated."""
     inputs, previous = shared_inputs | chain.inputs, Graph()
     is_confined = is_executor_confined()
     keys = {key for task in chain.tasks for key in task.dependencies if key in inputs}
-    roots = [*chain.tasks, *(inputs[key] for key in keys.difference(chain.private_keys))]
+    roots = [*chain.tasks, *chain.aliases, *(inputs[key] for key in keys.difference(chain.private_keys))]
     # A false positive costs only time if the level can still move to the client.
     check = MutationCheck([("an argument", item) for item in roots], includes_library_objects=is_confined)
     for task in chain.tasks:
@@ -243,7 +250,7 @@ def run_chain(shared_inputs: Graph, chain: Chain) -> Any:
     else:
         try:
             encode_result(result)
-            return UnlimitedResult(result)
+            return UnlimitedResult((result, check.find_aliases(result) if is_confined else []))
         except Exception as error:
             reason = (
                 f"the result of the delayed call {_describe_call(task, arguments)} cannot be pickled: {error}"

@@ -23,6 +23,8 @@ from reorder.user_code.value_identity import compute_value_digest
 
 _DIGESTED_TYPES = (np.ndarray, bytearray, array, pd.DataFrame, pd.Series)
 _IGNORED_TYPES = (PurePath, np.generic, GraphNode, TaskRef, type, ModuleType)
+_SHARED_TYPES = (*_IGNORED_TYPES, FunctionType)
+"""Code and immutable values, which a result can hold without being an alias."""
 _UNBOUND = object()
 
 
@@ -37,6 +39,7 @@ class MutationCheck:
         self._members: list[tuple[str, Callable[[], list[Any]], list[Any]]] = []
         self._digests: list[tuple[str, Any, str]] = []
         visited: dict[int, Any] = {}
+        self._objects = visited
         pending = list(roots)
         while pending:
             label, value = pending.pop()
@@ -58,12 +61,35 @@ class MutationCheck:
                 self._members.append((label, reader, members := reader()))
                 pending += [(label, item) for item in members if type(item) not in SCALAR_TYPES]
 
+    def find_aliases(self, result: Any) -> list[Any]:
+        """Return the parts of result that are objects of the snapshot, or views of them."""
+        buffer_ids = {id(_get_owner(item)) for item in self._objects.values()}
+        visited: dict[int, Any] = {}
+        pending, aliases = [result], []
+        while pending:
+            value = pending.pop()
+            if type(value) in SCALAR_TYPES or isinstance(value, _SHARED_TYPES) or id(value) in visited:
+                continue
+            visited[id(value)] = value
+            if id(_get_owner(value)) in buffer_ids and not isinstance(value, tuple):
+                aliases.append(value)
+            elif reader := _get_member_reader(value):
+                pending += reader()
+        return aliases
+
     def find_change(self) -> str | None:
         """Return the label of an object that differs from the snapshot."""
         for label, reader, members in self._members:
             if len(current := reader()) != len(members) or not all(map(is_, current, members)):
                 return label
         return next((label for label, item, digest in self._digests if _compute_digest(item) != digest), None)
+
+
+def _get_owner(value: Any) -> Any:
+    """Return the object whose memory an ndarray views, or else value."""
+    while isinstance(value, np.ndarray) and value.base is not None:
+        value = value.base
+    return value
 
 
 def _compute_digest(value: Any) -> str:
