@@ -288,7 +288,9 @@ def average(
     weights = align_weights(weights, array.shape, axis)
     dtype = np.result_type(array.dtype, weights.dtype, *(["f8"] if array.dtype.kind in "biu" else []))
     plan = plan_reduction(
-        WeightedMeanReducer(dtype, tracks_constants=array.dtype.kind == dtype.kind == "f"),
+        WeightedMeanReducer(
+            dtype, tracks_constants="f" in (array.dtype.kind, weights.dtype.kind) and dtype.kind == "f"
+        ),
         tuple(sorted(axes)),
         array.ndim,
         [array.dtype, weights.dtype],

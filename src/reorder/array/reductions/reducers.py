@@ -245,6 +245,7 @@ class WeightedMeanReducer:
         sums = self._sum_values(axes, values, extra)
         if not self.tracks_constants:
             return sums
+        values = values if values.dtype.kind == "f" else values.astype(self.dtype)
         mask = True if np.all(extra) else extra != 0
         count = count_valid(values.shape, axes, find_valid(values, mask, skips_nan=True))
         return *sums, count > 0, _find_constants(values, axes, mask, count)

@@ -23,7 +23,7 @@ def average_weighted(original: Original, weighted: Any, da: Any, dim: Any = None
     weights = weighted.weights
     if type(da.variable._data) is Array and da.dtype.kind == "f" and weights.dtype.kind in "biu":
         weights = weights.astype(np.result_type(da.dtype, int if weights.dtype == bool else weights.dtype))
-    if not _can_reduce_together(da, weights):
+    if not _can_reduce_together(da, weights, allows_integers=True):
         return original(weighted, da, dim, skipna)
     join: Any = "exact" if OPTIONS["arithmetic_join"] == "exact" else "inner"
     reduce = partial(average_valid_elements, skips_nan=bool(skipna or skipna is None))
@@ -69,13 +69,17 @@ def compute_covariance(
     return original(*widened, None, dim, ddof, method).astype(template.dtype, copy=False)
 
 
-def _can_reduce_together(data: Any, other: Any) -> bool:
-    """Return whether both are plain floating-point arrays, and data is an Array with every dimension."""
+def _can_reduce_together(data: Any, other: Any, allows_integers: bool = False) -> bool:
+    """Return whether both are plain floating-point arrays, and data is an Array with every dimension.
+
+    With allows_integers, data may also have an integer dtype.
+    """
     array, other_array = data.variable._data, other.variable._data
     return (
         type(array) is Array
         and (type(other_array) in (Array, np.ndarray) or isinstance(other_array, ExplicitlyIndexed))
-        and {data.dtype.char, other.dtype.char} <= set("fd")
+        and (data.dtype.char in "fd" or (allows_integers and data.dtype.kind in "iu"))
+        and other.dtype.char in "fd"
         and set(other.dims) <= set(data.dims)
     )
 
