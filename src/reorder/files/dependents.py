@@ -17,10 +17,18 @@ from reorder.array.core.views import StridedView, get_unit_steps, get_view_tiles
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch, Register, Value
 from reorder.errors import ClusterMemoryError, CorruptSourceError, SourceChangedError
+from reorder.files.file_series import FileSeries, isolate_files
 from reorder.files.object_store.credentials import pack_source
 from reorder.files.patching import surround_patch
 from reorder.files.zarr_keys import is_at_or_below
-from reorder.primitives.expressions import Expression, Overlay, Source, Stored, iterate_leaves
+from reorder.primitives.expressions import (
+    Expression,
+    Overlay,
+    Source,
+    Stored,
+    iterate_leaves,
+    replace_sources,
+)
 from reorder.primitives.payload import Payload
 from reorder.protocol.grid import (
     Region,
@@ -86,8 +94,10 @@ class _Rewriter:
         self._changed_files = changed_files
         self._effects: dict[bytes, _Effect | None] = {}
         self._patches: dict[tuple[bytes, Region], Stored] = {}
+        self._divided_series: dict[bytes, Expression | None] = {}
 
     def protect_register(self, session: Session, register: Register, value: Value) -> None:
+        value = replace(value, expression=replace_sources(value.expression, self._isolate_changed_files))
         leaves = {leaf.source.data: leaf for leaf in iterate_leaves(value.expression) if type(leaf) is Source}
         for data in leaves.keys() - self._effects.keys():
             self._effects[data] = self._find_effect(leaves[data])
@@ -118,14 +128,21 @@ class _Rewriter:
             launch.assign(register, expression)
         self._patches = patches
 
+    def _isolate_changed_files(self, leaf: Source) -> Expression:
+        """Only the changed files of a series are stored."""
+        if leaf.source.data not in self._divided_series:
+            self._divided_series[leaf.source.data] = (
+                isolate_files(leaf, series, lambda file: self._find_effect(file) is not None)
+                if type(series := _load_source(leaf)) is FileSeries
+                else None
+            )
+        return self._divided_series[leaf.source.data] or leaf
+
     def _is_replaced(self, path: str) -> bool:
         return any(is_at_or_below(path, prefix) for prefix in self._replaced_paths)
 
     def _find_effect(self, leaf: Source) -> _Effect | None:
-        try:
-            source = leaf.source.load()
-        except (PermissionError, FileNotFoundError):  # A file of fsspec is opened when it is unpickled.
-            return None
+        source = _load_source(leaf)
         if any(map(self._is_replaced, getattr(source, "paths", ()))):
             return _Effect(leaf.source, make_full_region(leaf.shape), is_readable=False)
         if not (path := getattr(source, "path", "")):
@@ -143,6 +160,13 @@ class _Rewriter:
             # The store was replaced earlier, so this write changes nothing that source could read.
             return None
         return None if new_source is source else _Effect(pack_source(new_source), region)
+
+
+def _load_source(leaf: Source) -> Any:
+    try:
+        return leaf.source.load()
+    except (PermissionError, FileNotFoundError):  # A file of fsspec is opened when it is unpickled.
+        return None
 
 
 def _find_changed_reads(expression: Expression, effects: dict[bytes, _Effect]) -> dict[bytes, Region]:

@@ -19,14 +19,10 @@ from reorder.array.core.lowering import create_array
 from reorder.array.core.reading import gather_expressions
 from reorder.driver.frontend.session import get_session
 from reorder.errors import ClusterError
-from reorder.files.object_store.credentials import pack_source
-from reorder.files.posix.fingerprints import combine_clock_waits
-from reorder.primitives.expressions import Source
 from reorder.primitives.payload import pack_object
 from reorder.primitives.tiling import unify_tiles
 from reorder.protocol.grid import Chunks, decode_chunks
-from reorder.protocol.version import encode_dtype
-from reorder.xarray.compat.readers import is_file_reader, make_reader_source
+from reorder.xarray.compat.readers import is_file_reader, make_source_node
 from reorder.xarray.storing import ArrayWrite, PendingWrite, write_through_client
 
 
@@ -61,14 +57,8 @@ def create_from_array(data: Any, chunks: Any) -> Any:
         return rechunk_array(data if type(data) is Array else data.get_duck_array(), chunks)
     if not is_file_reader(data):
         return creation.asarray(np.asarray(data), chunks=chunks)
-    dtype = data.dtype.newbyteorder("=")
-    tiles = normalize_chunks(chunks, data.shape, dtype)
-    with combine_clock_waits():
-        reader, stored_chunks = make_reader_source(data, tiles)
-    is_verified = getattr(reader, "detects_changes", False)
-    source = Source(
-        tuple(data.shape), encode_dtype(dtype), pack_source(reader), stored_chunks or tiles, is_verified
-    )
+    tiles = normalize_chunks(chunks, data.shape, data.dtype)
+    source = make_source_node(data, tiles)
     with session.begin_launch("open") as launch:
         array = create_array(launch, source, tiles)
     array.is_opened_variable = True

@@ -315,15 +315,16 @@ def _get_prefixes(target: str) -> tuple[str, str]:
     return os.path.join(parent, f".{name}{STAGING_PREFIX}"), os.path.join(target, STAGING_PREFIX)
 
 
-def _list_lock_paths(path: str) -> list[str]:
-    """Return the locks of path and of the directories above it, outermost first."""
-    targets = (*map(str, reversed(Path(path).parents)), path)
-    return [prefix + LOCK_SUFFIX for target in targets for prefix in _get_prefixes(target)]
+def _list_lock_paths(*paths: str) -> list[str]:
+    """Return the locks of paths and of the directories above them, outermost first."""
+    siblings = {os.path.dirname(path): path for path in paths}
+    parents = dict.fromkeys(str(item) for path in siblings.values() for item in reversed(Path(path).parents))
+    return [prefix + LOCK_SUFFIX for target in (*parents, *paths) for prefix in _get_prefixes(target)]
 
 
-def wait_for_publications(path: str) -> None:
-    """Return once no update of path, or of a store that contains it, is partly published."""
-    for lock_path in _list_lock_paths(path):
+def wait_for_publications(*paths: str) -> None:
+    """Return once no update of one of paths, or of a store that contains it, is partly published."""
+    for lock_path in _list_lock_paths(*paths):
         wait_for_lock(lock_path)
 
 

@@ -16,7 +16,7 @@ from zarr.storage import LocalStore
 
 from reorder.array.core.array import Array
 from reorder.driver.frontend.session import get_session
-from reorder.files.dataset_headers import load_scalars, make_header_backend
+from reorder.files.dataset_headers import load_scalars
 from reorder.files.locations import complete_storage_options, is_remote_url, join_key, resolve_location
 from reorder.files.netcdf3_header import check_file_length
 from reorder.files.object_store.clients import share_forks
@@ -27,6 +27,7 @@ from reorder.files.reader_conversion import FINGERPRINT_ATTRIBUTE
 from reorder.files.sessions import find_usable_session
 from reorder.files.zarr_opening import check_decoding_attributes, is_readable_by_tasks, wait_for_writers
 from reorder.files.zarr_overlay import OverlayStore
+from reorder.xarray.compat.many_files import open_in_tasks
 from reorder.xarray.compat.patching import Original, Patch
 from reorder.xarray.compat.readers import find_zarr_array, prepare_sources, record_identity
 from reorder.xarray.compat.replaced_files import RefusingOpener, file_managers
@@ -34,37 +35,25 @@ from reorder.xarray.compat.replaced_files import RefusingOpener, file_managers
 MIN_DISTRIBUTED_FILE_COUNT = 64
 """Fewer files are opened by the client in less time than an executor takes to import xarray."""
 
-_CHUNKING_OPTIONS = ("chunked_array_type", "from_array_kwargs", "inline_array")
-
 
 def open_files(original: Original, paths: Any, *args: Any, **options: Any) -> Any:
     """Open many files in tasks. parallel=True asks for that too, instead of Dask."""
     bound = inspect.signature(original).bind(paths, *args, **options)
-    arguments, open_options = bound.arguments, bound.arguments.pop("kwargs", {})
-    min_file_count = 2 if arguments.pop("parallel", False) else MIN_DISTRIBUTED_FILE_COUNT
-    if arguments.get("errors", "raise") != "raise":
+    bound.apply_defaults()
+    arguments, open_options = bound.arguments, bound.arguments.pop("kwargs")
+    min_file_count = 2 if arguments.pop("parallel") else MIN_DISTRIBUTED_FILE_COUNT
+    if arguments["errors"] != "raise":
         # xarray would take the pending error of a deferred launch for an invalid file.
         get_session().wait_until_observable()
-    engine = arguments.get("engine")
-    if engine in (None, "netcdf4", "h5netcdf", "scipy") and find_usable_session() is not None:
-        arguments["paths"] = _find_absolute_paths(paths, engine=engine, **open_options)
+    if arguments["engine"] in (None, "netcdf4", "h5netcdf", "scipy") and find_usable_session() is not None:
+        arguments["paths"] = _find_absolute_paths(paths, engine=arguments["engine"], **open_options)
         files = list(_iterate_nested(arguments["paths"]))
         if len(files) >= min_file_count and all(
             isinstance(path, str) and os.path.isfile(path) for path in files
         ):
-            for path in files:
-                wait_for_publications(os.path.realpath(path))
-            arguments["engine"] = make_header_backend(
-                files, {**_omit_chunking(open_options), "engine": engine}
-            )
-            open_options = {name: open_options[name] for name in _CHUNKING_OPTIONS if name in open_options}
-            open_options["create_default_indexes"] = False
+            return open_in_tasks(original, files, arguments, open_options)
     with combine_clock_waits():
         return original(**arguments, **open_options)
-
-
-def _omit_chunking(options: dict[str, Any]) -> dict[str, Any]:
-    return {name: value for name, value in options.items() if name not in _CHUNKING_OPTIONS}
 
 
 def _iterate_nested(paths: Any) -> Iterator[Any]:
@@ -198,3 +187,4 @@ PATCHES = [
     Patch(zarr_backend, "_get_open_params", open_zarr_group),
     Patch(CachingFileManager, "__init__", create_file_manager),
 ]
+PRIVATE_ATTRIBUTES = ["xarray:Dataset._replace_with_new_dims"]

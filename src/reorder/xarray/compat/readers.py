@@ -37,7 +37,12 @@ from reorder.files.object_store.store_client import (
 from reorder.files.omitted_entries import OmittedArray
 from reorder.files.opened_arrays import get_opened_source
 from reorder.files.pinned_source import CellLimits, PinnedOpening, PinnedSource
-from reorder.files.posix.fingerprints import FileFingerprint, make_change_error, take_fingerprint
+from reorder.files.posix.fingerprints import (
+    FileFingerprint,
+    combine_clock_waits,
+    make_change_error,
+    take_fingerprint,
+)
 from reorder.files.reader_conversion import (
     FINGERPRINT_ATTRIBUTE,
     BackendVariable,
@@ -51,10 +56,12 @@ from reorder.files.remote_rasters import get_opener
 from reorder.files.zarr_metadata import get_chunk_grid
 from reorder.files.zarr_opening import is_readable_by_tasks
 from reorder.files.zarr_source import ZarrSource
+from reorder.primitives.expressions import Source
 from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.source_io import read_counter
 from reorder.primitives.tiling import make_single_tile
 from reorder.protocol.grid import Grid, get_grid_shape
+from reorder.protocol.version import encode_dtype
 
 _IDENTITY_ATTRIBUTE = "_reorder_identity"
 """Of the array of another library's backend."""
@@ -370,6 +377,19 @@ def _find_file(backend: Any) -> tuple[Any, Any]:
     )
     # All of xarray's NetCDF backends pass the path as the first argument of a file manager.
     return manager, next(iter(getattr(manager, "_args", ())), None)
+
+
+def make_source_node(reader: Any, tiles: Grid) -> Source:
+    with combine_clock_waits():
+        source, stored_chunks = make_reader_source(reader, tiles)
+    dtype_code = encode_dtype(reader.dtype.newbyteorder("="))
+    is_verified = getattr(source, "detects_changes", False)
+    return Source(tuple(reader.shape), dtype_code, pack_source(source), stored_chunks or tiles, is_verified)
+
+
+def attach_fingerprint(reader: Any, fingerprint: FileFingerprint) -> None:
+    """For a file that was opened without the patches, after fingerprint was taken."""
+    vars(_find_file(get_wrapper_chain(reader)[-1])[0])[FINGERPRINT_ATTRIBUTE] = fingerprint
 
 
 def make_reader_source(reader: Any, tiles: Grid | None = None) -> tuple[object, Grid | None]:
