@@ -233,7 +233,7 @@ class SimulatedStore:
     def get_memory(self, buffer):
         return memoryview(self.slots[buffer.location.offset])
 
-    def open_memory(self, buffer, callback):
+    def open_memory(self, buffer, callback, part=None):
         if buffer.location.is_segment:
             self._post_callback(lambda: callback(self._registry.read_segment(buffer.location.path)))
         else:

@@ -18,6 +18,7 @@ from reorder.protocol.bulk import LeasedRegion
 from reorder.protocol.messages import Location
 from reorder.storage.arena_mapping import ArenaMapping, map_own_arenas
 from reorder.storage.interface import ArenaUnavailableError, CorruptSegmentError
+from reorder.storage.page_checksums import BlockPart
 from reorder.storage.segment import map_segment
 
 MINIMUM_HUGE_PART_BYTES = 64 << 10
@@ -64,10 +65,13 @@ class ArenaSources:
         self._arenas = arenas
 
     def map_source(self, source: LeasedRegion) -> memoryview | None:
-        location = source.location
+        """The node has verified a block without page checksums before the lease."""
+        location, part = source.location, BlockPart(source.block_shape, source.itemsize, source.region)
         try:
-            if location.is_segment:  # The node verified it before the lease, and a segment never changes.
-                return map_segment(location, verify=False).view[location.offset :]
+            if location.is_segment:
+                return map_segment(location, part, verify=location.has_page_checksums).view[location.offset :]
+            if location.has_page_checksums:
+                self._arenas[location.token].verify_checksum(location, part)
             return self._arenas[location.token].get_view(location)
         except (KeyError, OSError, ArenaUnavailableError, CorruptSegmentError):
             return None

@@ -27,6 +27,7 @@ from reorder.executor.compact_reader import CompactReader, ExpressionReader
 from reorder.executor.digests import OutputHasher
 from reorder.executor.frames import receive_frames
 from reorder.executor.heap import ExecutorHeap
+from reorder.executor.inputs import map_inputs
 from reorder.executor.messages import (
     FRAME_HEADER,
     MAX_TASK_RESULT_BYTES,
@@ -67,8 +68,7 @@ from reorder.primitives.source_io import open_file_cache, read_counter
 from reorder.primitives.stage import Environment, Stage, make_decoder
 from reorder.protocol.grid import Region, get_region_shape
 from reorder.protocol.identifiers import Epoch
-from reorder.protocol.messages import Location, PhaseTimes, TaskProperties, TaskSummary
-from reorder.protocol.version import BlockKey, decode_dtype
+from reorder.protocol.messages import PhaseTimes, TaskProperties, TaskSummary
 from reorder.storage.interface import ArenaUnavailableError, CorruptSegmentError
 from reorder.storage.mapper import LocationMapper
 from reorder.user_code.classification import CodeManifest
@@ -174,20 +174,8 @@ class TaskRunner:
         blocks: list[ref[NDArray[Any]]],
     ) -> TaskResult:
         """Append to blocks a reference to each array over shared memory."""
-        parts: dict[BlockKey, tuple[Region, NDArray[Any]]] = {}
         output_memories = list(map(self._mapper.map_output, request.outputs))
-        for part in request.inputs:
-            memory: bytes | memoryview
-            if not isinstance(part.source, Location):
-                memory = part.source
-            elif stage.kernel is None and part.source in request.outputs:
-                memory = output_memories[0]  # NumPy skips the assignment of a view to itself.
-            else:
-                memory = self._mapper.map_input(part.source)
-            dtype = decode_dtype(part.dtype_code)
-            values = np.ndarray(get_region_shape(part.region), dtype, memory, part.offset)
-            parts[part.key] = (part.region, values)
-            blocks.append(ref(values))
+        parts = map_inputs(self._mapper, request, stage, output_memories, blocks)
         is_compacting = stage.kernel is not None and not stage.per_tile
         reader: Any = (CompactReader if is_compacting else ExpressionReader)(parts, stage, request.block)
         if request.side_effects:

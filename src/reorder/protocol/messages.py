@@ -34,6 +34,8 @@ class Location(Struct, frozen=True, array_like=True, gc=False):
     is_segment: bool = False
     overflow_checksum: int | None = None
     """Of a finished block in an overflow arena, which is a file and so needs verification like a segment."""
+    has_page_checksums: bool = False
+    """The file has them after the block, so a reader can verify the part that it reads."""
 
 
 class FaultKind(IntEnum):
@@ -311,6 +313,8 @@ class Pull(Message):
     """Answer at once, with Missing if the block is absent."""
     is_copy: bool = False
     """The reader is going to store the block."""
+    is_retry: bool = False
+    """A read of the part has failed, so the owner looks for corruption."""
 
 
 class SharedBlock(Message):

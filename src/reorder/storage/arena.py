@@ -5,6 +5,7 @@ import secrets
 import tempfile
 import threading
 from collections import Counter
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from reorder.linux import create_memory_file
 from reorder.storage.allocator import ExtentAllocator
 from reorder.storage.arena_mapping import CLOSED_EPOCH, ArenaMapping, format_arena, get_chunks
 from reorder.storage.mapping import HUGE_PAGE_BYTES, PAGE_BYTES, punch_hole, round_up
+from reorder.storage.page_checksums import get_table_bytes
 from reorder.storage.workers import WorkerPool
 
 TRIM_PERIOD_SECONDS = 60.0
@@ -102,6 +104,11 @@ class MemoryArena(Arena):
         self._trimmed_chunks.add(chunk)
 
 
+def _get_range_bytes(size: int) -> int:
+    """An overflow buffer is followed by space for its page checksums, which used_bytes does not count."""
+    return round_up(size + get_table_bytes(size), PAGE_BYTES)
+
+
 class OverflowArena(Arena):
     """A sparse file that occupies disk blocks only in the chunks of HUGE_PAGE_BYTES that buffers overlap.
 
@@ -128,14 +135,15 @@ class OverflowArena(Arena):
 
     def allocate(self, size: int) -> int | None:
         """Reserve disk blocks, so that a full file system raises OSError here and not SIGBUS later."""
-        offset = self.allocator.allocate(size)
+        range_bytes = _get_range_bytes(size)
+        offset = self.allocator.allocate(range_bytes)
         if offset is not None:
             self.used_bytes += size
-            chunks = get_chunks(offset, size)
+            chunks = get_chunks(offset, range_bytes)
             with self._lock:
                 self._buffer_counts.update({chunks[0], chunks[-1]})
             try:
-                self._reserve_chunks(chunks, offset, size)
+                self._reserve_chunks(chunks, offset, range_bytes)
             except OSError:
                 self.free(offset, size)
                 raise
@@ -143,9 +151,20 @@ class OverflowArena(Arena):
 
     def free(self, offset: int, size: int) -> None:
         self.used_bytes -= size
+        range_bytes = _get_range_bytes(size)
         self._workers.submit(
-            partial(self._release_chunks, get_chunks(offset, size)),
-            lambda _: self.allocator.free(offset, size),
+            partial(self._release_chunks, get_chunks(offset, range_bytes)),
+            lambda _: self.allocator.free(offset, range_bytes),
+        )
+
+    def write_bytes(self, data: bytes, offset: int, callback: Callable[[], None]) -> None:
+        """Write to an allocated range, and call callback after a success.
+
+        The one worker thread also runs free, so the range cannot be reused before the write has ended.
+        """
+        self._workers.submit_read(
+            partial(os.pwrite, self.descriptor, data, offset),
+            lambda nbytes: callback() if nbytes == len(data) else None,
         )
 
     def _reserve_chunks(self, chunks: range, offset: int, size: int) -> None:

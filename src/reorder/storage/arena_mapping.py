@@ -15,7 +15,8 @@ from reorder.protocol.identifiers import Epoch
 from reorder.protocol.messages import Location
 from reorder.storage.interface import ArenaUnavailableError, CorruptSegmentError
 from reorder.storage.mapping import HUGE_PAGE_BYTES, MADV_COLLAPSE, PAGE_BYTES, Mapping, round_up
-from reorder.storage.segment import compute_file_checksum, detect_data_loss
+from reorder.storage.page_checksums import BlockPart
+from reorder.storage.segment import detect_data_loss, verify_file_range
 
 CLOSED_EPOCH = Epoch(-1)
 MINIMUM_HUGE_BUFFER_BYTES = HUGE_PAGE_BYTES
@@ -86,14 +87,10 @@ class ArenaMapping(Mapping):
             return self.view[offset : offset + nbytes]
         return Mapping(self._descriptor, nbytes, writable=not self.view.readonly, offset=offset).view
 
-    def compute_checksum(self, location: Location) -> int:
-        return compute_file_checksum(self._descriptor, location)
-
-    def verify_checksum(self, location: Location) -> None:
-        """Raise CorruptSegmentError if location has an overflow_checksum that its bytes do not match."""
-        expected = location.overflow_checksum
-        if expected is not None and self.compute_checksum(location) != expected:
-            raise CorruptSegmentError(location.path)
+    def verify_checksum(self, location: Location, part: BlockPart | None = None) -> None:
+        """Raise CorruptSegmentError if part, or without one the block, fails location.overflow_checksum."""
+        if location.overflow_checksum is not None:
+            verify_file_range(self._descriptor, location, location.overflow_checksum, part)
 
     def prepare_write(self, offset: int, nbytes: int, min_bytes: int = MINIMUM_HUGE_BUFFER_BYTES) -> None:
         """Request huge pages for a range, unless some process already has.

@@ -6,6 +6,7 @@ from typing import Protocol, TypeVar
 from reorder.protocol.identifiers import Epoch, VersionId
 from reorder.protocol.messages import Location
 from reorder.protocol.version import BlockKey
+from reorder.storage.page_checksums import BlockPart
 
 Result = TypeVar("Result")
 
@@ -96,10 +97,12 @@ class Store(Protocol):
         function has been called. That blocks until function has run.
         """
 
-    def open_memory(self, buffer: Buffer, callback: Callable[[memoryview | None], None]) -> None:
+    def open_memory(
+        self, buffer: Buffer, callback: Callable[[memoryview | None], None], part: BlockPart | None = None
+    ) -> None:
         """Pass the bytes of a pinned buffer to callback, or None if its segment is corrupt or missing.
 
-        For a buffer in memory, callback runs before this method returns.
+        For a buffer in memory, callback runs before this method returns. With part, only part may be read.
         """
 
     def copy_from(

@@ -4,6 +4,7 @@ from reorder.protocol.identifiers import Epoch
 from reorder.protocol.messages import Location
 from reorder.storage.arena_mapping import ArenaMapping, PeerArenas, map_own_arenas
 from reorder.storage.interface import ArenaUnavailableError
+from reorder.storage.page_checksums import BlockPart
 from reorder.storage.segment import map_segment
 
 
@@ -14,20 +15,20 @@ class LocationMapper:
         self._inputs = map_own_arenas(store_descriptors, writable=False)
         self._outputs = map_own_arenas(store_descriptors, writable=True)
         self._peers = PeerArenas(is_inheritable=True)
-        self._task_overflow_blocks: set[Location] = set()
+        self._task_overflow_blocks: set[tuple[Location, BlockPart | None]] = set()
         self._task_peers: dict[int, ArenaMapping] = {}
-        self._task_segments: dict[str, memoryview] = {}
+        self._task_segments: dict[tuple[str, BlockPart | None], memoryview] = {}
 
-    def map_input(self, location: Location) -> memoryview:
-        """Return the bytes at location, read-only by page protection."""
+    def map_input(self, location: Location, part: BlockPart | None = None) -> memoryview:
+        """Return the bytes at location, read-only by page protection. With part, only part may be read."""
         if location.is_segment:
-            return self._map_segment(location)
+            return self._map_segment(location, part)
         arena = self._inputs.get(location.token)
         if arena is None:
             arena = self._task_peers[location.token] = self._peers.map_arena(location)
-        if location.overflow_checksum is not None and location not in self._task_overflow_blocks:
-            arena.verify_checksum(location)
-            self._task_overflow_blocks.add(location)
+        if location.overflow_checksum is not None and (location, part) not in self._task_overflow_blocks:
+            arena.verify_checksum(location, part)
+            self._task_overflow_blocks.add((location, part))
         return arena.get_view(location)
 
     def map_output(self, location: Location) -> memoryview:
@@ -57,8 +58,8 @@ class LocationMapper:
         """Unmap the arenas of other nodes, so that the memory of a terminated node is released."""
         self._peers.clear()
 
-    def _map_segment(self, location: Location) -> memoryview:
-        view = self._task_segments.get(location.path)
+    def _map_segment(self, location: Location, part: BlockPart | None) -> memoryview:
+        view = self._task_segments.get((location.path, part))
         if view is None:
-            view = self._task_segments[location.path] = map_segment(location).view
+            view = self._task_segments[location.path, part] = map_segment(location, part).view
         return view[location.offset :]

@@ -8,6 +8,8 @@ from msgspec.structs import replace
 from reorder.protocol.messages import Location
 from reorder.storage.block import Block
 from reorder.storage.interface import CorruptSegmentError
+from reorder.storage.page_checksums import encode_table, get_table_bytes
+from reorder.storage.segment import compute_file_checksum
 from reorder.storage.table import BlockTable
 from reorder.storage.workers import WorkerPool
 
@@ -25,15 +27,27 @@ class OverflowChecksums:
         self._is_verifying = False
 
     def add_block(self, block: Block) -> None:
-        """Compute the checksum of a block that has just been written, and so is in the page cache."""
+        """Compute the checksums of a block that has just been written, and so is in the page cache."""
+        location, page_hashes = block.location, list[int]()
+        has_table = get_table_bytes(block.nbytes) > 0
 
         def set_checksum(checksum: int | None) -> None:
             if checksum is None:
                 self._discard_blocks([block])
             elif block.arena is self._arena:
                 block.location = replace(block.location, overflow_checksum=checksum)
+                if has_table:
+                    table = encode_table(page_hashes, checksum)
+                    self._arena.write_bytes(table, location.offset + location.nbytes, announce_table)
 
-        self._workers.submit_read(partial(self._arena.mapping.compute_checksum, block.location), set_checksum)
+        def announce_table() -> None:
+            if block.arena is self._arena:
+                block.location = replace(block.location, has_page_checksums=True)
+
+        function = partial(
+            compute_file_checksum, self._arena.descriptor, location, page_hashes if has_table else None
+        )
+        self._workers.submit_read(function, set_checksum)
 
     def verify_blocks(self) -> None:
         """Discard every corrupt block. A reader's report names only the file."""

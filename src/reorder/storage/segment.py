@@ -19,11 +19,19 @@ from reorder.protocol.messages import Location
 from reorder.protocol.version import BlockKey
 from reorder.storage.interface import CorruptSegmentError
 from reorder.storage.mapping import PAGE_BYTES, Mapping, round_up
+from reorder.storage.page_checksums import (
+    BlockPart,
+    encode_table,
+    get_table_bytes,
+    hash_pages,
+    is_part_intact,
+)
 
 logger = logging.getLogger(__name__)
 
 MAGIC = b"RORSEGMT"
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Version 1 has no page checksums. Blocks that need none are still written in it."""
 HEADER_BYTES = 64
 TEMPORARY_SUFFIX = ".tmp"
 _HEADER = struct.Struct("<8sI4xQQ32x")
@@ -46,6 +54,7 @@ def create_segment_path(directory: Path, key: BlockKey) -> str:
 
 
 def get_segment_disk_bytes(nbytes: int) -> int:
+    """Return what counts against the disk limit. The page checksums, 0.2% of the block, do not."""
     return round_up(HEADER_BYTES + nbytes, PAGE_BYTES)
 
 
@@ -61,18 +70,20 @@ def write_segment(path: str, data: memoryview, is_cancelled: Callable[[], bool])
     data may be overwritten once is_cancelled() is true, so the last check follows the last read.
     """
     temporary_path = Path(path + TEMPORARY_SUFFIX)
-    digest = xxhash.xxh3_64()
+    digest, has_table, page_hashes = xxhash.xxh3_64(), get_table_bytes(len(data)) > 0, list[int]()
     try:
         with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
             file.seek(HEADER_BYTES)
             for start in range(0, len(data), _WRITE_CHUNK_BYTES):
                 chunk = data[start : start + _WRITE_CHUNK_BYTES]
                 digest.update(chunk)
+                page_hashes += hash_pages(chunk) if has_table else ()
                 file.write(chunk)
                 if is_cancelled():
                     return None
+            file.write(encode_table(page_hashes, digest.intdigest()))
             file.seek(0)
-            file.write(_HEADER.pack(MAGIC, FORMAT_VERSION, len(data), digest.intdigest()))
+            file.write(_HEADER.pack(MAGIC, FORMAT_VERSION if has_table else 1, len(data), digest.intdigest()))
         temporary_path.rename(path)
     finally:
         temporary_path.unlink(missing_ok=True)
@@ -90,25 +101,42 @@ def detect_data_loss(path: str) -> Iterator[None]:
         raise
 
 
-def map_segment(location: Location, *, verify: bool = True) -> Mapping:
-    """Map a whole segment file read-only, header included."""
-    file_bytes = location.offset + location.nbytes
+def map_segment(location: Location, part: BlockPart | None = None, *, verify: bool = True) -> Mapping:
+    """Map the header and the block of a segment read-only. With part, only part may be read."""
+    stop = location.offset + location.nbytes
     with detect_data_loss(location.path), open(location.path, "rb", buffering=0) as file:
-        if os.fstat(file.fileno()).st_size != file_bytes:
+        if os.fstat(file.fileno()).st_size != _get_file_bytes(location):
             raise CorruptSegmentError(location.path)
-        if verify and compute_file_checksum(file.fileno(), location) != location.token:
-            raise CorruptSegmentError(location.path)
-        return Mapping(file.fileno(), file_bytes, writable=False, populate=verify)
+        if verify:
+            verify_file_range(file.fileno(), location, location.token, part)
+        return Mapping(file.fileno(), stop, writable=False, populate=verify and part is None)
 
 
-def compute_file_checksum(descriptor: int, location: Location) -> int:
-    """Use read, which reports a bad sector as OSError. An access through a mapping would raise SIGBUS."""
+def _get_file_bytes(location: Location) -> int:
+    return location.offset + location.nbytes + location.has_page_checksums * get_table_bytes(location.nbytes)
+
+
+def verify_file_range(descriptor: int, location: Location, checksum: int, part: BlockPart | None) -> None:
+    """Raise CorruptSegmentError unless part, or without one the whole block, is intact."""
+    if not is_part_intact(descriptor, location, checksum, part) and (
+        compute_file_checksum(descriptor, location) != checksum
+    ):
+        raise CorruptSegmentError(location.path)
+
+
+def compute_file_checksum(descriptor: int, location: Location, page_hashes: list[int] | None = None) -> int:
+    """Use read, which reports a bad sector as OSError. An access through a mapping would raise SIGBUS.
+
+    The hashes of the pages are appended to page_hashes.
+    """
     digest = xxhash.xxh3_64()
     chunk = memoryview(bytearray(min(_READ_CHUNK_BYTES, location.nbytes)))
     offset, stop = location.offset, location.offset + location.nbytes
     with detect_data_loss(location.path):
         while offset < stop and (nbytes := os.preadv(descriptor, [chunk[: stop - offset]], offset)):
             digest.update(chunk[:nbytes])
+            if page_hashes is not None:
+                page_hashes += hash_pages(chunk[:nbytes])
             offset += nbytes
     return digest.intdigest()
 
@@ -147,7 +175,7 @@ def scan_segments(directory: Path) -> list[SegmentFile]:
             invalid_paths.append(path)
         elif isinstance(location, int):
             logger.warning(
-                "Ignoring %s: it has format version %d, expected %d", path, location, FORMAT_VERSION
+                "Ignoring %s: it has format version %d, expected at most %d", path, location, FORMAT_VERSION
             )
         else:
             status = path.stat()
@@ -170,8 +198,7 @@ def _read_location(path: str) -> Location | int | None:
     magic, version, nbytes, checksum = _HEADER.unpack(header)
     if magic != MAGIC or version == 0:
         return None
-    if version != FORMAT_VERSION:
+    if version > FORMAT_VERSION:
         return int(version)
-    return (
-        Location(path, HEADER_BYTES, nbytes, checksum, True) if file_bytes == HEADER_BYTES + nbytes else None
-    )
+    location = Location(path, HEADER_BYTES, nbytes, checksum, True, has_page_checksums=version > 1)
+    return location if file_bytes == _get_file_bytes(location) else None

@@ -11,6 +11,7 @@ from reorder.protocol.messages import Location
 from reorder.protocol.version import BlockKey
 from reorder.storage.interface import CorruptSegmentError
 from reorder.storage.mapping import start_writeback
+from reorder.storage.page_checksums import get_table_bytes
 from reorder.storage.segment import (
     HEADER_BYTES,
     create_segment_path,
@@ -109,7 +110,10 @@ def _run_job(directory: Path, job: WriteJob) -> None:
         checksum = write_segment(path, job.source, job.finish_step)
         if checksum is None:
             return
-        job.location = Location(path, HEADER_BYTES, len(job.source), checksum, True)
+        nbytes = len(job.source)
+        job.location = Location(
+            path, HEADER_BYTES, nbytes, checksum, True, has_page_checksums=get_table_bytes(nbytes) > 0
+        )
         job.created_paths[job.keys[0]] = path
     for key in job.keys:
         if key not in job.created_paths:

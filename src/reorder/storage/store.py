@@ -15,6 +15,7 @@ from reorder.storage.copier import Copier
 from reorder.storage.interface import CACHE_VERSION_ID, Buffer, StorageFullError
 from reorder.storage.mapping import round_up
 from reorder.storage.overflow_checksums import OverflowChecksums
+from reorder.storage.page_checksums import BlockPart
 from reorder.storage.persistence import Persistence
 from reorder.storage.relinking import relink_segments
 from reorder.storage.segment import SegmentFile, get_segment_disk_bytes, map_segment, scan_segments
@@ -184,7 +185,9 @@ class BlockStore:
 
         return self._jobs.submit(run_job, callback)
 
-    def open_memory(self, buffer: Buffer, callback: Callable[[memoryview | None], None]) -> None:
+    def open_memory(
+        self, buffer: Buffer, callback: Callable[[memoryview | None], None], part: BlockPart | None = None
+    ) -> None:
         block = cast(Block, buffer)
         if block.arena is not None and block.location.overflow_checksum is None:
             callback(block.get_arena_view())
@@ -192,6 +195,11 @@ class BlockStore:
             self._readers.schedule(partial(callback, None))
         elif block in self._read_callbacks:
             self._read_callbacks[block].append(callback)
+        elif part is not None and block.location.has_page_checksums:
+            block.pin_count += 1
+            self._readers.submit_read(
+                partial(self._read_block, block.location, part), partial(self._finish_part, block, callback)
+            )
         else:
             self._read_callbacks[block] = [callback]
             block.pin_count += 1
@@ -361,13 +369,19 @@ class BlockStore:
             )
         return Block(Location(overflow.path, offset, nbytes, overflow.token), overflow, size)
 
-    def _read_block(self, location: Location) -> memoryview:
+    def _read_block(self, location: Location, part: BlockPart | None = None) -> memoryview:
         if not location.is_segment:
-            self._overflow.mapping.verify_checksum(location)
+            self._overflow.mapping.verify_checksum(location, part)
             return self._overflow.mapping.get_view(location)
-        mapping = map_segment(location)
+        mapping = map_segment(location, part)
         mapping.exclude_from_fork()
         return mapping.view[location.offset :]
+
+    def _finish_part(
+        self, block: Block, callback: Callable[[memoryview | None], None], view: memoryview | None
+    ) -> None:
+        self.release(block)
+        callback(view)
 
     def _finish_read(self, block: Block, view: memoryview | None) -> None:
         callbacks = self._read_callbacks.pop(block)

@@ -136,12 +136,13 @@ class BlockReader:
         self._transfers.clear()
         self.request = self.lost_block = None
 
-    def _send_pull(self, transfer: _PartTransfer, owner: Member) -> None:
+    def _send_pull(self, transfer: _PartTransfer, owner: Member, is_retry: bool = False) -> None:
         request_id = self._last_request_id = RequestId(self._last_request_id + 1)
         region = transfer.request.missing_parts[transfer.key][0]
         transfer.owner = owner
         transfer.pull = make_pull(transfer.view.epoch, request_id, transfer.version, transfer.key[1], region)
         transfer.pull.is_repair = owner is not transfer.primary
+        transfer.pull.is_retry = is_retry
         self._transfers[request_id] = transfer
         self._network.send(owner.address, transfer.pull)
 
@@ -162,7 +163,7 @@ class BlockReader:
         if (owner := transfer.retries.take_source(error)) is None:
             self._on_unreachable(transfer.first_owner.address)
         else:
-            self._send_pull(transfer, owner)
+            self._send_pull(transfer, owner, is_retry=True)
 
     def _finish_part(self, transfer: _PartTransfer) -> None:
         del transfer.request.missing_parts[transfer.key]

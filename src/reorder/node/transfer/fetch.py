@@ -245,6 +245,7 @@ class BlockFetcher:
             pull = make_pull(context.epoch, request.id, transfer.version, transfer.key[1], transfer.region)
             pull.shares_memory = shares_memory
             pull.is_repair = is_repair
+            pull.is_retry = transfer.retries is not None
             pull.is_copy = transfer.is_repair or transfer.is_commit_copy or transfer.priority[0]
             context.network.send(owner.address, pull)
         request.transfers[transfer] = None

@@ -11,6 +11,7 @@ from reorder.protocol.block_bytes import select_bytes
 from reorder.protocol.grid import get_region_shape
 from reorder.protocol.messages import InlinePart, Lease, Missing, Pull, Release, SharedBlock
 from reorder.storage.interface import Buffer
+from reorder.storage.page_checksums import BlockPart
 
 MAX_INLINE_BYTES = 1 << 14
 """A part up to this size is cheaper to copy than to lease or to give arena space."""
@@ -65,6 +66,11 @@ class BlockServer:
         elif pull.shares_memory and needs_lease(request.nbytes, True):
             request.lease = buffer
             self._context.network.send(request.peer, Lease(pull.epoch, pull.request_id, buffer.location))
+        elif not needs_lease(request.nbytes, pull.shares_memory):
+            part = BlockPart(pull.block_shape, pull.itemsize, pull.region)
+            self._store.open_memory(buffer, partial(self._send_part, request, buffer), part)
+        elif buffer.location.has_page_checksums and not pull.is_retry:
+            self._send_bulk_lease(request, buffer)  # The transfer process verifies what it sends.
         else:
             self._store.open_memory(buffer, partial(self._send_part, request, buffer))
 
@@ -89,13 +95,16 @@ class BlockServer:
             if request.lease is not None:
                 self._store.release(request.lease)
 
+    def _send_bulk_lease(self, request: OpenPull, buffer: Buffer) -> None:
+        context, pull, request.lease = self._context, request.pull, buffer
+        lease = Lease(pull.epoch, pull.request_id, buffer.location, context.bulk.access_key)
+        context.network.send(request.peer, lease)
+
     def _send_part(self, request: OpenPull, buffer: Buffer, memory: memoryview | None) -> None:
         context, pull, location = self._context, request.pull, buffer.location
         if memory is not None and request.is_open:
             if needs_lease(request.nbytes, pull.shares_memory):
-                request.lease = buffer
-                lease = Lease(pull.epoch, pull.request_id, location, context.bulk.access_key)
-                context.network.send(request.peer, lease)
+                self._send_bulk_lease(request, buffer)
                 return
             data = select_bytes(memory, pull.block_shape, pull.itemsize, pull.region).tobytes()
             context.network.send(request.peer, InlinePart(pull.epoch, pull.request_id, data))
