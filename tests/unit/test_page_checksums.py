@@ -32,9 +32,14 @@ def test_find_pages_returns_exactly_the_pages_of_a_part(seed):
             continue
         spans = [sorted(generator.sample(range(length + 1), 2)) for length in shape]
         region = tuple(generator.choice([tuple(span), (0, n)]) for span, n in zip(spans, shape, strict=True))
-        offsets = np.ravel(select_region(np.arange(prod(shape)).reshape(shape), region)) * itemsize
+        elements, selection = select_region(np.arange(prod(shape)).reshape(shape), region), None
+        axis = generator.randrange(len(shape) + 1)
+        if axis < len(shape) and prod(shape[axis + 1 :]) * itemsize >= 4096:
+            selection = axis, tuple(range(*region[axis], 3))
+            elements = elements.take(range(0, elements.shape[axis], 3), axis)
+        offsets = np.ravel(elements) * itemsize
         expected = np.unique([(offsets + delta) // 4096 for delta in (0, itemsize // 2, itemsize - 1)])
-        np.testing.assert_array_equal(find_pages(BlockPart(shape, itemsize, region)), expected)
+        np.testing.assert_array_equal(find_pages(BlockPart(shape, itemsize, region, selection)), expected)
 
 
 @pytest.fixture(params=["segment", "restored segment", "overflow"])
@@ -60,7 +65,7 @@ def read_in_executor(harness):
 
 def read_in_transfer_process(harness):
     sources = ArenaSources(map_own_arenas(harness.store.get_arena_descriptors(), writable=False))
-    return sources.map_source(LeasedRegion(0, harness.get_location(KEY), *PART))
+    return sources.map_source(LeasedRegion(0, harness.get_location(KEY), *PART[:3]))
 
 
 def read_in_node(harness):

@@ -31,6 +31,8 @@ class BlockPart(NamedTuple):
     block_shape: tuple[int, ...]
     itemsize: int
     region: Region
+    selection: tuple[int, tuple[int, ...]] | None = None
+    """(axis, increasing indices), if the part has only these indices of the range of region on that axis."""
 
 
 def get_table_bytes(nbytes: int) -> int:
@@ -55,15 +57,18 @@ def _make_entries(page_hashes: list[int], pages: NDArray[np.intp], checksum: int
 def find_pages(part: BlockPart) -> NDArray[np.intp]:
     """Return the sorted indices of the pages that hold part."""
     starts, run_bytes, stride = np.zeros(1, np.intp), part.itemsize, part.itemsize
-    for length, (start, stop) in zip(reversed(part.block_shape), reversed(part.region), strict=True):
+    selected_axis, selected_indices = part.selection or (None, ())
+    for axis, (start, stop) in reversed(list(enumerate(part.region))):
         if start >= stop:
             return starts[:0]
-        if len(starts) == 1 and stride - run_bytes < CHECKED_PAGE_BYTES:  # No page fits between two runs.
+        if axis == selected_axis and stride >= CHECKED_PAGE_BYTES:
+            starts = (np.array(selected_indices)[:, None] * stride + starts).ravel()
+        elif len(starts) == 1 and stride - run_bytes < CHECKED_PAGE_BYTES:  # No page fits between two runs.
             starts += start * stride
             run_bytes += (stop - start - 1) * stride
         else:
             starts = (np.arange(start, stop)[:, None] * stride + starts).ravel()
-        stride *= length
+        stride *= part.block_shape[axis]
     first_pages, last_pages = starts // CHECKED_PAGE_BYTES, (starts + run_bytes - 1) // CHECKED_PAGE_BYTES
     offsets = np.arange((last_pages - first_pages).max() + 1)
     pages = np.minimum(first_pages[:, None] + offsets, last_pages[:, None]).ravel()

@@ -1,0 +1,79 @@
+"""What the processes of a cluster read of an array that is only on disk, and that they detect corruption."""
+
+import time
+
+import numpy as np
+import psutil
+import pytest
+
+import reorder as ro
+from tests.unit.storage_harness import corrupt_file
+
+pytestmark = pytest.mark.long
+VALUES_SHAPE = (48, 256, 1024)
+
+
+@pytest.fixture(scope="module")
+def values():
+    return np.random.default_rng(0).random(VALUES_SHAPE, np.float32)
+
+
+def count_read_bytes(cluster):
+    nodes = list(map(psutil.Process, cluster.node_pids))
+    total = 0
+    for process in [*nodes, *(child for node in nodes for child in node.children(recursive=True))]:
+        try:
+            total += process.io_counters().read_chars
+        except psutil.Error:  # Once it has been reaped, it counts for its parent.
+            continue
+    return total
+
+
+@pytest.fixture
+def spilled(tmp_path, values):
+    """Yield a cluster of two hosts and an array that, after a restart, it has only in segments."""
+    options = {"nodes": 2, "hosts": 2, "executors_per_node": 1, "data_directory": tmp_path}
+    with ro.LocalCluster(**options) as cluster, ro.connect(cluster.address) as client:
+        client.publish("values", ro.asarray(values, chunks=(-1, -1, 512)))
+        client.sync(durable=True)
+    with ro.LocalCluster(**options) as cluster, ro.connect(cluster.address) as client:
+        deadline = time.monotonic() + 120
+        while count_read_bytes(cluster) < 2 * values.nbytes:  # Each node verifies its copy.
+            assert time.monotonic() < deadline
+            time.sleep(0.05)
+        yield cluster, client.get_published("values")
+
+
+def test_readers_of_parts_do_not_read_whole_blocks(spilled, values):
+    """Each case would read the array 12 or 16 times. The bound allows for the verification at the start."""
+    cluster, array = spilled
+    months = np.arange(len(values)) % 12
+    irregular_rows = [[month, month + 12, 47 - month] for month in range(12)]
+    cases = {
+        "steps": lambda x: np.stack([x[months == month].max(axis=0) for month in range(12)]),
+        "indices": lambda x: np.stack([x[rows].max(axis=0) for rows in irregular_rows]),
+        "bands": lambda x: np.stack([x[:, row : row + 16].max(axis=0) for row in range(0, 256, 16)]),
+        "gathers": lambda x: np.stack([np.asarray(x[:, row : row + 16]) for row in range(0, 256, 16)]),
+    }
+    for name, compute_result in cases.items():
+        initial_bytes = count_read_bytes(cluster)
+        np.testing.assert_array_equal(compute_result(array), compute_result(values))
+        assert count_read_bytes(cluster) - initial_bytes < 5 * values.nbytes, name
+
+
+@pytest.mark.parametrize(
+    "read_part",
+    [lambda x: x[:, :64], lambda x: x[:2, 0], lambda x: x[[0, 5, 7, 24, 29, 31]].max(axis=0)],
+    ids=["data connection", "message", "task"],
+)
+def test_corrupt_part_is_read_from_the_other_copy(spilled, values, read_part):
+    cluster, array = spilled
+    paths = list(cluster.node_directories[1].rglob("*.segment"))
+    assert paths
+    for path in paths:
+        corrupt_file(path, 64 + 3)  # The sign and the exponent of the first value.
+    np.testing.assert_array_equal(read_part(array), read_part(values))
+    deadline = time.monotonic() + 120
+    while all(path.exists() for path in paths):
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
