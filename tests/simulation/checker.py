@@ -625,7 +625,10 @@ class CheckedProgram:
             except ro.DataLostError as error:
                 self._check_cluster_error(error)
                 is_saved = self._saved_values.get(variable.key) is self._model.current.values[variable.key]
-                is_in_snapshot = self._is_durable and not self._is_snapshot_behind
+                is_in_snapshot = self._is_durable and (
+                    not self._is_snapshot_behind
+                    or front_end_adapter.has_durable_binding(session, variable.key)
+                )
                 if (is_saved or is_in_snapshot) and self._profile == Profile.CRASHES:
                     raise Violation(f"{variable.key} was lost after a durable sync") from error
                 self._session.backend.sleep(REPAIR_RETRY_SECONDS + 1)

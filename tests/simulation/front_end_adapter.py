@@ -72,3 +72,12 @@ def get_published_array(session, name):
 def raise_undelivered_error(session):
     """The check with which every operation begins."""
     session.waiter.delivery.raise_suppressed_error()
+
+
+def has_durable_binding(session, key):
+    """Return whether a commit, even one in the background, has made the latest value of key durable."""
+    return session.inspect_core(
+        lambda core: (
+            key in core.tables.snapshot.keys and core.tables.retired.get(key) is core.tables.committed[key]
+        )
+    )
