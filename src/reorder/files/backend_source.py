@@ -35,6 +35,7 @@ from reorder.files.posix.fingerprints import (
 from reorder.files.remote_rasters import RemoteRaster, identify_remote_raster, is_vrt_name, open_source
 from reorder.primitives.source_io import read_counter
 from reorder.user_code.assigned_globals import pickle_assigned_globals
+from reorder.user_code.cache_entries import entry_filter, list_plain_data
 from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.package_scope import is_platform_module
 from reorder.user_code.package_state import PackageState
@@ -198,9 +199,13 @@ def capture_reader_state(backend: object) -> tuple[bytes, ...] | None:
         is_platform_module(module_name) and module_name != "__main__"
     ):
         return None
-    assignments = pickle_assigned_globals(
-        pickle_with_modules(backend)[1], registered_setups.get(get_session(), ())
-    )
+    # Only the manifest is used, and a cached result that is plain data adds nothing to it.
+    token = entry_filter.set(lambda _, entry: list_plain_data(entry) is None)
+    try:
+        _, manifest = pickle_with_modules(backend)
+    finally:
+        entry_filter.reset(token)
+    assignments = pickle_assigned_globals(manifest, registered_setups.get(get_session(), ()))
     return assignments.lasting, assignments.per_task[0]
 
 

@@ -12,6 +12,8 @@ from functools import lru_cache, partial, reduce
 from types import ModuleType
 from typing import Any
 
+import numpy as np
+
 from reorder.files.omitted_entries import OmittedArray, describe_entry
 from reorder.user_code.cache_entries import Entry, entry_filter
 from reorder.user_code.computed_names import list_imported_user_modules
@@ -87,7 +89,8 @@ def _is_sent_entry(
         return True
     if omitted is None or "<locals>" in cache_path:  # No task could verify the value.
         return measure_pickle(value, setup_handles) < math.inf
-    if measure_pickle(value, setup_handles, MAX_FILE_ENTRY_BYTES) <= MAX_FILE_ENTRY_BYTES:
+    is_large = type(value) is np.ndarray and value.nbytes > MAX_FILE_ENTRY_BYTES
+    if not is_large and measure_pickle(value, setup_handles, MAX_FILE_ENTRY_BYTES) <= MAX_FILE_ENTRY_BYTES:
         return True
     omitted += describe_entry(cache_path, key, value)
     return False

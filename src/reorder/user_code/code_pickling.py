@@ -551,7 +551,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             for facts in self._copied_functions.values():
                 module_names += list_prefixed_user_modules(facts)
             self._exposed_modules.update({sys.modules[name]: None for name in module_names})
-        if (
+        if refuse_imports not in self._saved_keys and (
             is_importing
             or "resolve_name" in classifier.names
             or any(map(classifier.can_unpickle, self._copied_functions.values()))
