@@ -62,6 +62,8 @@ Each program ran once on a `LocalCluster` with two executors, on a loaded host.
 Hashing was the suspected cause of the quadratic time, but takes 8% of a profile of 100 files. `capture_reader_state`, which pickles the engine with its cached entries,
 takes half, and the trial pickle of each entry 18%. Removing the verification would therefore not restore the speed of 0.4.
 With `cache_clear()` after each file, 300 files still take 16 s, so about half of the time is a fixed cost per variable.
+Later, the manifest's pickle omitted cached plain data, large arrays skipped the trial pickle, and `sys.modules` was scanned once per pickle. In single runs on a loaded
+machine, 300 files then took 21 CPU-seconds instead of 55; release 0.4 took 6. The fingerprints of all cached entries are still computed for each variable.
 
 The narrower search misses a type that a loop computes after its `is` and compares in the next iteration with an alias of `set`.
 

@@ -13,7 +13,5 @@ No limit, timing, workload or seed changed. The three seeds are in `tests/simula
 
 Someone who did not write the change found that the checker was wrong, and that it is at least as strict as in release 0.4. In both seeds the recovered
 values are one whole state of the model, newer than the last sync that returned, and the error came before the crashes. The writer's exemption was
-narrowed to its own step and launches, as the review asked. Two further points are open:
-
-- After such an error, the checker also exempts values that a background commit had made durable. It should exempt only bindings without `is_durable`.
-- `remove_restored_arrays` frees the values of a restored snapshot without comparing them with the model.
+narrowed to its own step and launches, as the review asked. It also no longer exempts a value that a background commit has made durable.
+One point is open: `remove_restored_arrays` frees the values of a restored snapshot without comparing them with the model.
