@@ -51,6 +51,7 @@ from .errors import LaunchCancelledError as LaunchCancelledError
 from .errors import NodeLostError as NodeLostError
 from .errors import RecomputationError as RecomputationError
 from .errors import RemoteTaskError as RemoteTaskError
+from .errors import ScratchError as ScratchError
 from .errors import SourceChangedError as SourceChangedError
 from .errors import UnrepeatableResultError as UnrepeatableResultError
 from .files.zarr_arrays import from_zarr as from_zarr

@@ -46,6 +46,7 @@ from reorder.driver.launch import Register
 from reorder.driver.runahead.controller import RunaheadController
 from reorder.driver.settings import Mode, Settings
 from reorder.errors import SHUTDOWN_MESSAGE, ClusterError
+from reorder.files.scratch_location import get_scratch_prefix, open_scratch
 from reorder.files.selections import make_arrays_durable, prepare_publication, publish_values
 from reorder.notebook.cleanup import install_cell_cleanup
 from reorder.notebook.progress import ProgressBar
@@ -150,6 +151,7 @@ class Client:
             return self._session or self._attach()
 
     def _attach(self) -> Session:
+        scratch_store = open_scratch(self._settings, self._connection)
         wait_for_batch_nodes(self.address, self._connection, node_count=None)
         with ExitStack() as resources:
             backend = ThreadBackend(self._connection, self._settings)
@@ -157,6 +159,7 @@ class Client:
             backend.start_thread()
             session = Session(backend, _create_arrays)
             resources.callback(session.close)
+            session.scratch.attach_store(scratch_store, get_scratch_prefix(self._connection))
             job_monitor = JobMonitor(self.address, self._connection, session.channel)
             session.waiter.check_cluster = job_monitor.check_jobs
             self._history = SessionHistory()
@@ -191,9 +194,10 @@ class Client:
     def _reuse(self, settings: Settings) -> Self:
         for name, value in vars(self._settings).items():
             if name not in _CHANGEABLE_SETTINGS and getattr(settings, name) != value:
+                old, new = ("...",) * 2 if name.startswith("scratch") else (value, getattr(settings, name))
                 raise ValueError(
-                    f"this process is already connected to the cluster with {name}={value!r}, which cannot "
-                    f"change to {getattr(settings, name)!r}; pass the same value, or close that client first"
+                    f"this process is already connected to the cluster with {name}={old!r}, which cannot "
+                    f"change to {new!r}; pass the same value, or close that client first"
                 )
         self._settings = settings
         if self._session is None:

@@ -34,6 +34,14 @@ class RecomputationError(ClusterError):
     """A function whose result is not stored gave other values, or failed, when it was run again."""
 
 
+class ScratchError(ClusterError):
+    """The scratch location is full or fails, or an object in it is missing or damaged."""
+
+
+class ScratchConflictError(ScratchError):
+    """A task that ran twice returned two values for one object. The launch is made again with new objects."""
+
+
 class DiscardedArrayError(RuntimeError):
     """The array does not exist: the launch that would have created it was squashed, or its client closed."""
 

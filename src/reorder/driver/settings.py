@@ -1,7 +1,9 @@
 """Options of a client session."""
 
-from dataclasses import dataclass
-from typing import Literal
+import os
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Any, Literal
 
 from reorder.transport.address import parse_address
 
@@ -34,17 +36,26 @@ class Settings:
     min_block_elements: int = 1 << 17
     """A built-in operation is not split into smaller blocks, because issuing one would cost more."""
     max_block_elements: int = 1 << 23
+    scratch: str | os.PathLike[str] | Literal[False] | None = None
+    """A shared directory or a URL, for data that does not fit. None means the cluster's, and False none."""
+    scratch_options: Mapping[str, Any] | None = field(default=None, repr=False)
+    """The storage_options of a URL. They may hold credentials."""
 
     def __post_init__(self) -> None:
         if self.mode not in ("precise", "deferred"):
             raise ValueError(f"mode={self.mode!r} must be 'precise' or 'deferred'")
         if self.dashboard_address is not None:
             parse_address(str(self.dashboard_address))
+        if not (self.scratch is None or self.scratch is False or isinstance(self.scratch, str | os.PathLike)):
+            raise TypeError(
+                f"scratch must be a path, a URL, None or False, not {type(self.scratch).__name__}"
+            )
         minimums = {"commit_interval": 0, "recovery_timeout": 0, "data_loss_timeout": 0, "fan_out": 2}
         for name, value in vars(self).items():
             minimum = minimums.get(name, 1)
             if (
                 name not in ("mode", "runahead", "progress_bar", "short_tracebacks", "dashboard_address")
+                and not name.startswith("scratch")
                 and value is not None
                 and not value >= minimum
             ):

@@ -31,6 +31,7 @@ from reorder.primitives.expressions import (
 )
 from reorder.primitives.payload import Payload
 from reorder.primitives.remote import has_missing_source
+from reorder.primitives.scratch_arrays import reads_only_scratch, reads_scratch
 from reorder.protocol.grid import Grid, Region, get_region_shape, make_full_region, merge_regions
 from reorder.protocol.version import encode_dtype
 
@@ -69,7 +70,10 @@ def prepare_publication(array: Array) -> Array:
     """Return array, or a stored copy if it reads a file and fits or a later client could not read it."""
     expression, session = array.get_expression(), array.session
     if is_derived(expression):
-        return array  # Publishing evaluates it.
+        if not session.scratch.is_enabled or MaterializationPolicy(session).can_store(array.nbytes):
+            return array  # Publishing evaluates it.
+        with session.begin_launch("publish", wait=True) as launch:
+            return create_array(launch, store_expression(launch, expression, array.tiles), array.tiles)
     if not has_missing_source(expression) and not (
         _reads_file(expression) and MaterializationPolicy(session).can_keep(expression)
     ):
@@ -84,7 +88,8 @@ def make_arrays_durable(session: Session, allow_references: bool) -> None:
     gc.collect()  # A reference cycle, such as that of a traceback, may hold a variable that was dropped.
     if descriptions := _store_live_arrays(session):
         raise ClusterMemoryError(
-            "all other arrays are durable, but these opened variables do not fit on the nodes' disks: "
+            "all other arrays are durable, but these opened variables "
+            f"{'or arrays in scratch ' * session.scratch.is_in_use}do not fit on the nodes' disks: "
             f"{', '.join(descriptions)}. Drop them, or pass allow_references=True and keep their files"
         )
 
@@ -104,11 +109,12 @@ def _store_live_arrays(session: Session) -> list[str]:
                 _store_region(session, "sync", register, region)
         session.sync(durable=True)
         references = _store_large_references(session, keys)
-        # A reference is published only with allow_references.
+        # A reference to a file is published only with allow_references.
         return [
             f"{get_nbytes(_select_region(register, region)):,} bytes from {register.get_value().origin.label}"
             for register, region in references
             if register.key not in session.registers.published
+            or reads_scratch(register.get_value().expression)
         ]
 
 
@@ -153,7 +159,7 @@ def _read_large_references(
     sizes = {
         index: get_nbytes(item)
         for index, (item, _) in enumerate(values)
-        if index not in derived_indices and _reads_file(item)
+        if index not in derived_indices and _reads_file(item) and not reads_only_scratch(item)
     }
     copies: dict[int, Array] = {}
     for index in derived_indices if sizes else ():

@@ -57,11 +57,11 @@ def is_operand_amplified(loop: Loop, operand: Operand) -> bool:
     """Return whether too many blocks of loop would decode the same file chunks of operand."""
     expression = operand.expression
     return has_source(expression) and (
-        get_read_amplification(expression, _get_operand_blocks(loop, operand)) > MAX_READ_AMPLIFICATION
+        get_read_amplification(expression, get_operand_blocks(loop, operand)) > MAX_READ_AMPLIFICATION
     )
 
 
-def _get_operand_blocks(loop: Loop, operand: Operand) -> Grid:
+def get_operand_blocks(loop: Loop, operand: Operand) -> Grid:
     blocks = [
         ((length, 1),)
         if axis is None
@@ -92,7 +92,7 @@ def _find_exchanged_operands(node: Expression) -> list[Expression]:
         child
         for child, axes in zip(node.operands, node.call.operand_axes, strict=True)
         if is_kernel(child)
-        and get_read_amplification(child, _get_operand_blocks(loop, Operand(child, axes)))
+        and get_read_amplification(child, get_operand_blocks(loop, Operand(child, axes)))
         >= MAX_READ_AMPLIFICATION
     ]
 
@@ -221,13 +221,13 @@ class SharedReads:
             ).items():
                 merged = _merge_nearby_regions(regions)
                 # A task decodes a chunk once for all of its reads, but runs a kernel for each.
-                work = sum(_count_work(node, item) for item in (regions if is_kernel(node) else merged))
+                work = sum(count_work(node, item) for item in (regions if is_kernel(node) else merged))
                 old_work, old_size = costs.get(key, (0, 0))
                 costs[key] = old_work + work, old_size + sum(map(_count_elements, merged))
         for key, (node, regions) in self._walk_candidates(get_loop_box(loop)).items():
             if key in costs:
                 merged, (work, size) = _merge_nearby_regions(regions), costs[key]
-                least_work = sum(_count_work(node, region) for region in merged)
+                least_work = sum(count_work(node, region) for region in merged)
                 limit = MAX_KERNEL_AMPLIFICATION if is_kernel(node) else MAX_READ_AMPLIFICATION
                 limit = MAX_STENCIL_AMPLIFICATION if key in self._stencil_keys else limit
                 # The first factor is too high for sparse reads, the second for a node that few blocks read.
@@ -274,7 +274,7 @@ def get_loop_box(loop: Loop) -> Region:
     return tuple([(0, count) for count in get_chunk_counts(loop.tiles)])
 
 
-def _count_work(node: Expression, region: Region) -> int:
+def count_work(node: Expression, region: Region) -> int:
     """Return the elements that are computed or decoded for region."""
     if type(node) is Blockwise:
         box = node.call.find_tile_ranges(node.output_index, region)

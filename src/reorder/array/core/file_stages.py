@@ -9,12 +9,20 @@ from reorder.array.core.array import Array
 from reorder.array.core.lazy_results import count_output_bytes
 from reorder.array.core.lowering import create_array
 from reorder.array.core.recomputed_results import Retention, add_digest_stage, choose_retention
+from reorder.array.core.scratch_results import (
+    can_retry_in_scratch,
+    export_unfit_result,
+    should_prefer_scratch,
+)
 from reorder.driver.launch import Launch, OutputSpec
-from reorder.errors import UnrepeatableResultError
+from reorder.errors import ScratchConflictError, UnrepeatableResultError
 from reorder.primitives.expressions import Expression
 from reorder.primitives.payload import Payload
 from reorder.primitives.stage import Operand, make_identity_axes
 from reorder.protocol.grid import Grid
+
+MAX_SCRATCH_CONFLICTS = 3
+"""Each takes a new epoch during the launch of a function that is not reproducible."""
 
 StagePlan = tuple[Grid, Sequence[Operand], Sequence[OutputSpec], Sequence[Grid]]
 """The tiles of the loop, the operands, the outputs, and the tiles of each output."""
@@ -30,18 +38,32 @@ def launch_stage(
 
     plan_stage loads the operands.
     """
-    retention = Retention.VALUES
-    try:
-        with begin_launch() as launch:
-            plan = plan_stage(launch)
-            if launch.fallible:
-                retention = choose_retention(launch, kernel, plan[0], plan[1], count_output_bytes(plan[2]))
-            return _add_stage(launch, plan, kernel, retention, stage_options)
-    except UnrepeatableResultError:
-        if retention is not Retention.DIGESTS_IF_POSSIBLE:
-            raise
-    with begin_launch() as launch:
-        return _add_stage(launch, plan_stage(launch), kernel, Retention.VALUES, stage_options)
+    retention, can_store_instead, conflict_count = None, False, 0
+    while True:
+        try:
+            with begin_launch() as launch:
+                plan = plan_stage(launch)
+                if retention is None:
+                    retention = _choose_retention(launch, kernel, plan)
+                    can_store_instead = retention is Retention.DIGESTS_IF_POSSIBLE or (
+                        retention is Retention.DIGESTS and can_retry_in_scratch(launch)
+                    )
+                return _add_stage(launch, plan, kernel, retention, stage_options)
+        except UnrepeatableResultError:
+            if not can_store_instead:
+                raise
+            retention, can_store_instead = Retention.VALUES, False
+        except ScratchConflictError:
+            if (conflict_count := conflict_count + 1) > MAX_SCRATCH_CONFLICTS:
+                raise
+
+
+def _choose_retention(launch: Launch, kernel: Payload, plan: StagePlan) -> Retention:
+    """Values that cannot be stored go to scratch, if there is one."""
+    nbytes = count_output_bytes(plan[2])
+    if not launch.fallible or should_prefer_scratch(launch, nbytes):
+        return Retention.VALUES
+    return choose_retention(launch, kernel, plan[0], plan[1], nbytes)
 
 
 def _add_stage(
@@ -56,6 +78,7 @@ def _add_stage(
         loop = launch.adapt_loop(loop, kernel, operands, outputs) if per_tile else loop
         results = launch.add_stage(loop, kernel, operands, outputs, **stage_options)
         launch.regrouped_stage = launch.stages[-1]
+        export_unfit_result(launch)
     return [create_array(launch, *item) for item in zip(results, output_tiles, strict=True)]
 
 

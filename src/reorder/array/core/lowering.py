@@ -15,6 +15,7 @@ from reorder.array.core.graphs import fold_expression, should_fold
 from reorder.array.core.kernel_graphs import fold_kernels
 from reorder.array.core.reading import check_gather_size, evaluate_on_driver
 from reorder.array.core.redistribution import get_policy, plan_blocks, store_tiles
+from reorder.array.core.scratch_results import export_unfit_expression
 from reorder.array.core.views import broadcast_expression
 from reorder.driver.call_site import raises_on_floating_point
 from reorder.driver.frontend.session import Session, get_session
@@ -187,7 +188,7 @@ def store_expression(launch: Launch, expression: Expression, tiles: Grid, **part
         tiles = plan_blocks(launch, expression, tiles)[1]
     if type(partial_write.get("base")) is Stored:
         return launch.evaluate(expression, tiles, **partial_write)
-    return store_tiles(launch, expression, tiles)
+    return export_unfit_expression(launch, expression, tiles) or store_tiles(launch, expression, tiles)
 
 
 def make_array(launch: Launch, expression: Expression, tiles: Grid, is_stored: bool) -> Array:

@@ -7,6 +7,7 @@ from reorder.array.core.chunking import normalize_chunks
 from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import copy_expression, create_array, evaluate_array
 from reorder.array.core.redistribution import get_policy, plan_blocks, redistribute
+from reorder.array.core.scratch_results import export_rechunk
 from reorder.primitives.expressions import has_source
 from reorder.primitives.layout import count_leaf_elements
 from reorder.primitives.tiling import get_max_chunk
@@ -37,6 +38,8 @@ def rechunk(
                 and policy.is_amplified(expression, plan_blocks(launch, expression, tiles)[1])
             ):
                 return evaluate_array(launch, expression, tiles)
+            if (exported := export_rechunk(launch, expression, tiles)) is not None:
+                return create_array(launch, exported, tiles)
         result = copy_expression(launch, expression, tiles)
         result.is_opened_variable = array.is_opened_variable
         return result

@@ -71,6 +71,10 @@ class Committer:
         entries = (self._attempt.backlog.entries if self._attempt else None) or self.backlog.entries
         return entries[0] if entries else None
 
+    def list_uncommitted_entries(self) -> list[Entry]:
+        """Return the entries that have retired and not committed."""
+        return [*(self._attempt.backlog.entries if self._attempt else ()), *self.backlog.entries]
+
     def take_committed_entries(self) -> list[Entry]:
         entries, self._committed_entries = self._committed_entries, []
         return entries

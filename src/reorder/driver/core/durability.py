@@ -12,6 +12,7 @@ from reorder.driver.core.descriptions import PAYLOAD_KEY_PREFIX
 from reorder.driver.launch import PART_SEPARATOR, PUBLISHED_PREFIX, Value
 from reorder.errors import ClusterError, ClusterMemoryError, DataLostError
 from reorder.primitives.expressions import Expression, Source, get_nbytes, is_derived, iterate_leaves
+from reorder.primitives.scratch_arrays import reads_scratch
 from reorder.protocol.cluster import Catalog
 from reorder.protocol.version import Version
 
@@ -46,7 +47,9 @@ def _reads_file(value: Value) -> bool:
 def _is_file_result(value: Value) -> bool:
     """Return whether value needs a file, and is more than an opened variable or a selection of one."""
     leaf_types = set(map(type, iterate_leaves(value.expression)))
-    return Source in leaf_types and (len(leaf_types) > 1 or is_derived(value.expression))
+    return Source in leaf_types and (
+        len(leaf_types) > 1 or is_derived(value.expression) or reads_scratch(value.expression)
+    )
 
 
 class Snapshot:

@@ -12,6 +12,7 @@ from reorder.errors import DiscardedArrayError
 from reorder.primitives.buffers import make_region_view
 from reorder.primitives.expressions import Expression, Literal, Stored
 from reorder.primitives.payload import pack_importable
+from reorder.primitives.scratch_arrays import WriterPayload, skip_write
 from reorder.primitives.stage import Operand, Stage, make_identity_axes, map_tile_ranges
 from reorder.protocol.grid import Region, get_chunk_counts, get_grid_shape, merge_regions, unravel_index
 from reorder.protocol.version import Version
@@ -28,6 +29,18 @@ ANCHOR_DTYPE = np.dtype([("reorder_anchor", bool)])
 """Of an operand that only determines the block layout. It is no input of the user's function."""
 
 
+class OriginalOperands(tuple[Operand, ...]):
+    """Reported operands that have the values of a stage's own, which read a temporary array in scratch."""
+
+    __slots__ = ()
+
+
+def _skip_scratch_write(record: StageRecord) -> StageRecord:
+    if type(record.stage.kernel) is not WriterPayload:
+        return record
+    return replace(record, stage=replace(record.stage, kernel=pack_importable(skip_write)))
+
+
 class FailedLaunch:
     """The stages of one launch, up to the one that failed."""
 
@@ -37,7 +50,7 @@ class FailedLaunch:
         last_index = max(
             index for index, record in enumerate(entry.records) if is_same_stage(record, self.records[-1])
         )
-        self.repeated_records = entry.records[: last_index + 1]
+        self.repeated_records = list(map(_skip_scratch_write, entry.records[: last_index + 1]))
         """records, followed by the remaining passes of the failed stage. They do not read the cache."""
         self._originals: dict[Expression, Expression] = {}
         if plan := entry.cache_plan:
@@ -100,6 +113,7 @@ class FailedLaunch:
     def get_standalone_stage(self) -> Stage:
         """Return the failed stage with operands that do not depend on the earlier stages."""
         read = self.stage.operands if self.stage.kernel else self.stage.operands[:1]
+        read = self._operands if type(self._operands) is OriginalOperands else read
         operands = (Operand(self._inline_temporaries(item.expression), item.axes) for item in read)
         return replace(self.stage, operands=tuple(operands))
 

@@ -107,8 +107,7 @@ class PassPlanner:
             for output, result in zip(stage.outputs, results, strict=False):
                 if type(result) is Stored and result.version is output.version:
                     continue
-                is_large = len(stage.outputs) * output.version.nbytes > self._buffer_bytes
-                if is_large or output.version in self._cached_versions:
+                if self._should_join(stage, output.version):
                     self._joined[output.version] = result
                 else:
                     self._assemble_version(output.version, result)
@@ -118,6 +117,9 @@ class PassPlanner:
                 (register, value.replace_expression(self.replace_joined(value.expression)))
                 for register, value in launch.writes
             ]
+
+    def _should_join(self, stage: Stage, version: Version) -> bool:
+        return len(stage.outputs) * version.nbytes > self._buffer_bytes or version in self._cached_versions
 
     def replace_joined(self, node: Expression) -> Expression:
         return replace_versions(node, self._joined.get)
@@ -183,12 +185,12 @@ class PassPlanner:
             inner_count = max(shared.count_levels(shared.nodes[key]) for key in regions) - 1
             own_budget = int(budget / (1 + INNER_BUFFER_WEIGHT * inner_count))
             units = tuple([((1, count),) for _, count in whole]) if can_regroup else loop.blocks
-            boxes = _find_slabs(shared, loop.tiles, units, own_budget)
+            boxes = find_slabs(shared, loop.tiles, units, own_budget)
             is_useful = len(boxes) == 1 or len(boxes) < loop.placement.block_count
             if boxes and (is_useful or shared.required_keys or shared.exchange_keys):
                 return boxes, budget - max(map(shared.count_bytes, boxes))
             if not (optional := [key for key in regions if key not in shared.required_keys]):
-                return _find_slabs(shared, loop.tiles, units, None), 0
+                return find_slabs(shared, loop.tiles, units, None), 0
             first = shared.find_regions(loop.get_tile_ranges(0))
             del shared.nodes[
                 max(
@@ -238,7 +240,7 @@ class PassPlanner:
         output = self._make_output(stage.loop, OutputSpec(*get_digest_layout(stage.loop.tiles)))
         return replace(stage, outputs=(output, *stage.outputs), digested=())
 
-    def _restrict_stage(self, stage: Stage, box: Region, can_regroup: bool) -> Stage:
+    def _restrict_stage(self, stage: Stage, box: Region, can_regroup: bool, first_shard: int = 0) -> Stage:
         """Return the stage that runs the tiles in box, under their indices in the whole loop."""
         tiles = stage.loop.tiles
         if can_regroup:
@@ -252,7 +254,8 @@ class PassPlanner:
                 )
         else:
             blocks = slice_grid(stage.loop.blocks, box)
-        placement = Placement(count_tiles(blocks), stage.loop.placement.shard_count, 0)
+        shard_count = stage.loop.placement.shard_count
+        placement = Placement(count_tiles(blocks), shard_count, first_shard % shard_count)
         loop = Loop(tiles, blocks, placement, tuple([start for start, _ in box]))
         specs = [_restrict_output(_get_spec(output), tiles, box) for output in stage.outputs]
         return replace(stage, loop=loop, outputs=tuple([self._make_output(loop, spec) for spec in specs]))
@@ -294,7 +297,7 @@ def _has_only_filled_blocks(output: Output) -> bool:
     return all(size for chunks in output.version.blocks for size, _ in chunks)
 
 
-def _find_slabs(shared: SharedReads, tiles: Grid, units: Grid, budget: int | None) -> list[Region]:
+def find_slabs(shared: SharedReads, tiles: Grid, units: Grid, budget: int | None) -> list[Region]:
     """Return boxes of tiles whose buffers fit in budget, or nothing. They consist of whole cells of units.
 
     With budget=None, each box is one cell.

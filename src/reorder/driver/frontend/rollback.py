@@ -9,7 +9,7 @@ from reorder.driver.frontend.faults import FaultHistory, describe_launch
 from reorder.driver.frontend.registers import Retention
 from reorder.driver.frontend.submission import LaunchQueue
 from reorder.driver.launch import Origin
-from reorder.errors import LaunchCancelledError
+from reorder.errors import LaunchCancelledError, ScratchConflictError
 from reorder.primitives.kernel_results import DtypeMismatchError
 
 
@@ -42,8 +42,8 @@ def roll_back(
             failure.table,
             restored_registers,
         )
-    # The array layer retries a wrong prediction of dtypes, unless its launch has already returned.
-    if not isinstance(error, DtypeMismatchError) or (entry and entry.is_deferred):
+    # The array layer makes the launch again after these errors, unless it has already returned.
+    if not isinstance(error, DtypeMismatchError | ScratchConflictError) or (entry and entry.is_deferred):
         queue.views.record_deaths(queue.launch_count)
         inherited = [
             item for item in history.find_inherited_pins(fault.launch_index) if item.key in registers

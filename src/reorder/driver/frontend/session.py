@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from reorder.driver.backend import Backend
+from reorder.driver.call_site import CallerState
 from reorder.driver.channel import WAIT_SLICE_SECONDS
 from reorder.driver.core.durability import SNAPSHOT_PREFIX
 from reorder.driver.core.machine import DriverCore
@@ -24,7 +25,8 @@ from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.faults import ArrayFactory, Fault, FaultHistory, label_registers
 from reorder.driver.frontend.front_end import FrontEnd
 from reorder.driver.frontend.registers import FORWARDED_PREFIX
-from reorder.driver.launch import PUBLISHED_PREFIX, Register, Value, create_register
+from reorder.driver.frontend.scratch_space import ScratchSpace
+from reorder.driver.launch import PUBLISHED_PREFIX, Launch, Register, Value, create_register
 from reorder.errors import (
     SHUTDOWN_MESSAGE,
     ClusterError,
@@ -94,10 +96,21 @@ class Session(FrontEnd):
         super().__init__(backend, FaultHistory(self), lock or RLock())
         self._create_arrays = create_arrays
         self.max_gather_bytes = self.settings.max_gather_bytes
+        self.scratch = ScratchSpace(self)
         self._bytes_gathered = 0
         self._reported_values = self.channel.get_committed_values()
         """The committed arrays when the program last learned that the snapshot is behind, or attached."""
         self._inherited_versions |= self.channel.snapshot.get_superseded_versions()
+
+    def exit_launch(self, launch: Launch, error_type: type[BaseException] | None, *details: Any) -> None:
+        if error_type is None and launch.stages and self.scratch.is_enabled:
+            with self.scratch.plan_launch(launch):
+                super().exit_launch(launch, None)
+        else:
+            super().exit_launch(launch, error_type)
+
+    def add_passes(self, launch: Launch, caller: CallerState) -> bool:
+        return not self.scratch.has_planned(launch) and super().add_passes(launch, caller)
 
     def enter_sync_point(self, operation: str = "sync") -> None:
         """The program needs a result that the fork cannot have, so no prediction goes further."""
@@ -329,7 +342,8 @@ class Session(FrontEnd):
     def find_failures(self, launch: FailedLaunch) -> list[Fault]:
         with self.lock:
             self.wait_until_observable()
-            return diagnosis.find_failures(self, launch)
+            with self.scratch.pause_deletion():
+                return diagnosis.find_failures(self, launch)
 
     def publish(self, name: str, values: Sequence[tuple[Expression, Grid]], is_object: bool = False) -> None:
         """Commit a snapshot under name: one array, or the pickle of an object followed by its arrays."""
@@ -493,7 +507,10 @@ class Session(FrontEnd):
                 register.value, register.discard_reason = None, "its client is closed"
             if self in _open_sessions:
                 _open_sessions.remove(self)
-            self.backend.close()
+            try:
+                self.scratch.close()
+            finally:
+                self.backend.close()
 
 
 _open_sessions: list[Session | Callable[[], Session]] = []

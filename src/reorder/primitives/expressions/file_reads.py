@@ -14,6 +14,7 @@ from reorder.primitives.expressions.leaf_nodes import Source
 from reorder.primitives.expressions.nodes import Expression
 from reorder.primitives.expressions.selection_nodes import Gather, Reshape, Strided, Take
 from reorder.primitives.expressions.traversal import has_source, is_kernel, iterate_nodes
+from reorder.primitives.scratch_layout import get_read_units
 from reorder.primitives.tiling import (
     get_max_chunk,
     get_strided_tiles,
@@ -220,7 +221,8 @@ def get_read_amplification(expression: Expression, blocks: Grid) -> float:
 
 def count_decoded_elements(source: Source, region: Region) -> int:
     """Return the size of the chunks that region intersects."""
-    return count_cell_elements(get_source_chunks(source), region)
+    chunks = get_source_chunks(source)
+    return count_cell_elements(get_read_units(chunks) if source.scratch_name else chunks, region)
 
 
 def count_cell_elements(cells: Grid, region: Region) -> int:

@@ -69,6 +69,8 @@ class Source(TypedNode):
     """The units in which the data is decoded. None is a single chunk."""
     is_verified: bool = False
     """Every read returns the values of the opening or raises. False if that is unknown."""
+    scratch_name: str = ""
+    """If source is a ScratchArray, its name. Its objects are kept while a description has this name."""
 
     def get_payloads(self) -> list[bytes]:
         return [self.source.data]

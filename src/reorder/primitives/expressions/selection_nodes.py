@@ -8,7 +8,8 @@ from numpy.typing import NDArray
 
 from reorder.primitives.coverage import Cut, make_axis_bounds
 from reorder.primitives.expressions.base_nodes import Child, Reader, UnaryNode
-from reorder.primitives.expressions.leaf_nodes import Stored
+from reorder.primitives.expressions.leaf_nodes import Source, Stored
+from reorder.primitives.phase_timers import read_timer
 from reorder.primitives.regions import (
     IndexRun,
     Key,
@@ -33,6 +34,18 @@ from reorder.protocol.grid import (
     replace_range,
     split_region,
 )
+
+
+def _is_in_scratch(node: Child) -> bool:
+    return type(node) is Source and bool(node.scratch_name)
+
+
+def _take_rows(source: Source, region: Region, rows: NDArray[np.int64]) -> NDArray[Any]:
+    """Read only the pages of scratch that hold rows, which replace the range of region on axis 0."""
+    distinct_rows, ranks = np.unique(rows, return_inverse=True)
+    with read_timer:
+        values: NDArray[Any] = source.source.load().take_rows(region, distinct_rows)
+    return values if np.array_equal(distinct_rows, rows) else values[ranks]
 
 
 class Strided(UnaryNode):
@@ -171,6 +184,8 @@ class Take(UnaryNode):
         ]
 
     def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
+        if self.axis == 0 and _is_in_scratch(self.base):
+            return _take_rows(self.base, region, np.frombuffer(self.indices, np.int64)[slice(*region[0])])
         runs = self._group_indices(region)
         prefix: Key = (slice(None),) * self.axis
         parts = (

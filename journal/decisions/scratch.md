@@ -1,0 +1,29 @@
+# Shuffles and large results go through scratch
+
+## Problem
+
+With memory of half the data and no disk, the main job read its archive 56 times. A rechunk that did not fit stayed an
+expression, so each consumer shuffled again, in passes that each decoded the whole archive.
+
+## Decisions
+
+**An array in scratch is a `Source`.** Its description is a random name and two grids, and the byte offsets follow from
+those. Views, lazy arithmetic, publication and recovery needed no new node type. The alternative was an index of content
+hashes, stored on the nodes. It gives lifetimes for free, but a source with a child breaks every test for a leaf, and
+the array would be lost with two nodes.
+
+**A separate task writes each block.** A user's function runs confined, and cannot create a file. Its block is written by
+a built-in task on the same node, which moves to an unconfined executor as remote reads do, and is then released. Issue
+order bounds the memory, so there is no barrier between slabs. Allowing one combination of `open` flags in the filter
+would save that task on a file system, but not on an object store, and the writer reads the block in place anyway.
+
+**Objects are created conditionally, and a repeated write compares bytes.** Overwriting lets an evicted node change a
+value after the commit. Keeping the first object is wrong too: it may come from a dispatch that was discarded for a
+stale result or an expired lease. With the comparison, each object equals the output of the task that counted. On a
+difference the launch starts again under a new name, which costs an irreproducible function its finished work.
+
+**Lifetimes come from the descriptions.** A thread deletes each name that no committed value, snapshot or uncommitted
+entry mentions. Names begin with the client's epoch, so a replaced client cannot delete its successor's arrays.
+
+**Checksums cover pages of rows, and fragments repeat their faces.** With one checksum per fragment, each of the twelve
+monthly means would read the whole array, and a 3x3 stencil would read it nine times.

@@ -1,0 +1,60 @@
+"""Decides which results go to scratch: those that fit neither as a stored array nor as one cached copy."""
+
+from typing import cast
+
+from reorder.array.core.redistribution import get_policy, plan_blocks
+from reorder.driver.frontend.session import Session
+from reorder.driver.launch import Launch
+from reorder.primitives.expressions import Expression, get_nbytes
+from reorder.protocol.grid import Grid
+
+
+def _get_session(launch: Launch) -> Session:
+    return cast(Session, launch.session)
+
+
+def should_prefer_scratch(launch: Launch, nbytes: int) -> bool:
+    """Return whether a function's result of nbytes should go to scratch instead of being computed again."""
+    session = _get_session(launch)
+    if not session.scratch.is_enabled or get_policy(launch).can_store(nbytes):
+        return False
+    return nbytes > 0.98 * 2 * session.get_free_bytes()
+
+
+def can_retry_in_scratch(launch: Launch) -> bool:
+    """In deferred mode, an error that reaches the line of launch belongs to an earlier one."""
+    return _get_session(launch).scratch.is_enabled and launch.session.mode == "precise"
+
+
+def export_unfit_result(launch: Launch) -> bool:
+    """If the outputs of the last stage of launch would be refused, send them to scratch and return True."""
+    scratch = _get_session(launch).scratch
+    return (
+        scratch.is_enabled
+        and not get_policy(launch).can_store(launch.stages[-1].get_allocated_bytes())
+        and scratch.export_stage(launch)
+    )
+
+
+def export_unfit_expression(launch: Launch, expression: Expression, tiles: Grid) -> Expression | None:
+    """Evaluate expression into scratch, if there is one and its value cannot be stored."""
+    if not _get_session(launch).scratch.is_enabled or get_policy(launch).can_store(get_nbytes(expression)):
+        return None
+    return _export_expression(launch, expression, tiles)
+
+
+def export_rechunk(launch: Launch, expression: Expression, tiles: Grid) -> Expression | None:
+    """Shuffle expression through scratch, if there is one and tiles cut across the chunks of its files."""
+    if not _get_session(launch).scratch.is_enabled or not get_policy(launch).is_amplified(
+        expression, plan_blocks(launch, expression, tiles)[1]
+    ):
+        return None
+    return _export_expression(launch, expression, tiles)
+
+
+def _export_expression(launch: Launch, expression: Expression, tiles: Grid) -> Expression | None:
+    result = launch.evaluate(expression, tiles)
+    if _get_session(launch).scratch.export_stage(launch):
+        return result
+    launch.stages.pop()
+    return None

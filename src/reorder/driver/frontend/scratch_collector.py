@@ -1,0 +1,144 @@
+"""Deletes the arrays in scratch that no commit, snapshot or uncommitted launch refers to.
+
+The name of an array begins with the epoch in which its client attached. A client ignores later epochs, so one
+that has been replaced, and does not know it yet, cannot delete the arrays of its successor.
+"""
+
+import logging
+import secrets
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import Future
+from contextlib import contextmanager
+from itertools import chain
+from typing import NamedTuple
+
+from reorder.driver.channel import Channel
+from reorder.driver.core.machine import DriverCore
+from reorder.driver.entry import Entry
+from reorder.driver.launch import Value
+from reorder.primitives.block_store import BlockStore
+from reorder.primitives.scratch_arrays import iterate_scratch_sources
+
+POLL_SECONDS = 0.25
+LATE_WRITE_SECONDS = 2.0
+"""After a deletion the store is listed again, because a squashed task may still have been writing."""
+RETRY_SECONDS = 10.0
+INSPECTION_TIMEOUT = 5.0
+
+_logger = logging.getLogger(__name__)
+
+
+class _References(NamedTuple):
+    values: list[Value]
+    entries: list[Entry]
+    """Those that have not committed."""
+
+    @classmethod
+    def capture(cls, core: DriverCore) -> "_References | None":
+        """Return None if the client no longer knows what has committed."""
+        if core.fatal_error is not None:
+            return None
+        values = [*core.tables.committed.values(), *core.tables.snapshot.superseded.values()]
+        return cls(values, [*core.committer.list_uncommitted_entries(), *core.window.get_entries()])
+
+    def find_names(self) -> set[str]:
+        values = chain(self.values, *[filter(None, list(entry.writes.values())) for entry in self.entries])
+        stages = (record.stage for entry in self.entries for record in entry.records)
+        operands = (operand for stage in stages for operand in stage.operands)
+        expressions = chain((item.expression for item in values), (item.expression for item in operands))
+        return {source.scratch_name for item in expressions for source in iterate_scratch_sources(item)}
+
+
+class ScratchCollector:
+    def __init__(self, channel: Channel, core: DriverCore, stores: list[BlockStore], prefix: str) -> None:
+        """The arrays of the cluster are below prefix in each of stores."""
+        assert channel.view is not None
+        self._channel, self._core, self._stores, self._prefix = channel, core, stores, prefix
+        self._epoch = channel.view.epoch
+        self._names: set[str] = set()
+        """The arrays that may have objects."""
+        self._pinned_names: set[str] = set()
+        """Those of the launch that is being planned or run."""
+        self._listing_time: float | None = 0.0
+        self._cut_number = -1
+        self._is_settled = False
+        """Every array was committed at _cut_number, so none can die before the next cut."""
+        self._deletion_lock = threading.Lock()
+        self._is_closed = threading.Event()
+        self._thread = threading.Thread(target=self._run_loop, name="reorder-scratch", daemon=True)
+        self._thread.start()
+
+    def create_name(self) -> str:
+        """Return the name of a new array, which is safe from deletion until unpin_names."""
+        self._pinned_names.add(name := f"{self._epoch}-{secrets.token_hex(12)}")
+        self._names.add(name)
+        self._is_settled = False
+        return name
+
+    def unpin_names(self) -> None:
+        if self._pinned_names:
+            self._pinned_names, self._is_settled = set(), False
+
+    @contextmanager
+    def pause_deletion(self) -> Iterator[None]:
+        """Surround a launch that writes an array which is dead already."""
+        try:
+            with self._deletion_lock:
+                yield
+        finally:
+            self._listing_time = 0.0
+
+    def _run_loop(self) -> None:
+        while True:
+            self._collect_garbage()
+            if self._is_closed.wait(POLL_SECONDS):
+                return
+
+    def _collect_garbage(self) -> None:
+        is_listing_due = self._listing_time is not None and self._listing_time <= time.monotonic()
+        is_unchanged = self._is_settled and self._cut_number == self._core.tables.cut_number
+        if not is_listing_due and (is_unchanged or not self._names or self._is_retry_pending):
+            return
+        try:
+            with self._deletion_lock:
+                self._delete_dead_arrays(is_listing_due)
+        except Exception as error:
+            _logger.warning("Objects in scratch could not be deleted: %s: %s", type(error).__name__, error)
+            self._listing_time = time.monotonic() + RETRY_SECONDS
+
+    @property
+    def _is_retry_pending(self) -> bool:
+        return self._listing_time is not None and self._listing_time > time.monotonic() + LATE_WRITE_SECONDS
+
+    def _delete_dead_arrays(self, is_listing_due: bool) -> None:
+        if is_listing_due:
+            self._listing_time = None
+            names = (name for store in self._stores for name in store.list_names(self._prefix))
+            self._names.update(filter(self._is_own_name, names))
+        # A name is pinned before it is listed here, and in an entry before it is unpinned.
+        self._cut_number, self._is_settled = self._core.tables.cut_number, True
+        candidates = self._names.copy() - self._pinned_names
+        references = Future[_References | None]()
+        self._channel.post(lambda: references.set_result(_References.capture(self._core)))
+        if (captured := references.result(INSPECTION_TIMEOUT)) is None:
+            return
+        if candidates := candidates - captured._replace(entries=[]).find_names():
+            self._is_settled = False
+            for name in candidates - captured._replace(values=[]).find_names():
+                for store in self._stores:
+                    store.delete_prefix(f"{self._prefix}/{name}")
+                self._names.discard(name)
+                self._listing_time = time.monotonic() + LATE_WRITE_SECONDS
+
+    def _is_own_name(self, name: str) -> bool:
+        epoch = name.partition("-")[0]
+        return epoch.isdecimal() and int(epoch) <= self._epoch
+
+    def close(self) -> None:
+        """Delete what the last commit has dropped. Call this while the channel is still open."""
+        self._is_closed.set()
+        self._thread.join()
+        self._listing_time = 0.0
+        self._collect_garbage()

@@ -1,0 +1,298 @@
+"""Rewrites a launch so that what does not fit on the nodes goes to scratch.
+
+An *exported* stage runs in slabs of its blocks. Each slab is followed by a stage that writes one object per
+block, and by the release of each block that has been written. Nodes issue tasks in the order of stages, so a
+slab's blocks are freed before much of the next slab exists, without a barrier. A user's function therefore
+stays confined, and only the built-in writer runs in an executor that can create objects.
+"""
+
+from collections.abc import Callable, Hashable, Sequence
+from functools import partial, reduce
+from math import prod
+from typing import Protocol
+
+import numpy as np
+from msgspec.structs import replace
+
+from reorder.driver.frontend.failed_launch import OriginalOperands
+from reorder.driver.frontend.passes import PassPlanner, find_shared_reads, find_slabs
+from reorder.driver.launch import Launch, OutputSpec
+from reorder.primitives.buffers import iterate_slabs, make_region_view
+from reorder.primitives.expressions import (
+    Expression,
+    Literal,
+    Overlay,
+    Source,
+    Stored,
+    Strided,
+    get_structure_key,
+    make_map,
+)
+from reorder.primitives.payload import pack_importable
+from reorder.primitives.planning import get_output_blocks, plan_ordered_loop, plan_tile_loop
+from reorder.primitives.recomputation import get_digest_layout
+from reorder.primitives.scratch_arrays import ScratchArray, WriterPayload, select_values
+from reorder.primitives.scratch_layout import ScratchLayout
+from reorder.primitives.shared_reads import (
+    SharedReads,
+    count_work,
+    get_loop_box,
+    get_operand_blocks,
+    is_operand_amplified,
+    needs_confinement,
+)
+from reorder.primitives.shuffle_levels import plan_shuffle
+from reorder.primitives.stage import Loop, Operand, Output, Stage, make_identity_axes
+from reorder.primitives.tiling import get_box_region, get_max_chunk, get_tile_elements, merge_runs, slice_grid
+from reorder.protocol.grid import (
+    Grid,
+    Region,
+    get_bounds,
+    get_grid_shape,
+    get_region_shape,
+    group_chunks,
+    make_full_region,
+    make_regular_chunks,
+    merge_regions,
+)
+from reorder.protocol.identifiers import VersionSerial
+from reorder.protocol.version import Version
+
+MIN_RANGE_BYTES = 256 << 10
+MIN_REMOTE_RANGE_BYTES = 1 << 20
+"""A request to an object store costs more than a read of a file."""
+MIN_SPILL_AMPLIFICATION = 1.8
+"""An input goes through scratch if passes would decode or compute it more often than this."""
+SLAB_FRACTION = 0.4
+"""Of the budget, for the output of one slab. The rest is for the buffers of its inputs."""
+
+
+class ScratchAllocator(Protocol):
+    @property
+    def is_remote(self) -> bool: ...
+
+    def create_array(self, layout: ScratchLayout, dtype_code: str) -> tuple[ScratchArray, Source]: ...
+
+
+class ScratchPlanner(PassPlanner):
+    """Exports one stage, if any, and the inputs that passes would decode or compute again and again."""
+
+    def __init__(
+        self,
+        launch: Launch,
+        buffer_bytes: int,
+        allocate_serial: Callable[[], VersionSerial],
+        allocator: ScratchAllocator,
+        exported_stage: Stage | None,
+    ) -> None:
+        super().__init__(launch, buffer_bytes, allocate_serial)
+        self.is_scratch_used = False
+        self._allocator = allocator
+        self._exported_stage = exported_stage
+        self._min_range_bytes = MIN_REMOTE_RANGE_BYTES if allocator.is_remote else MIN_RANGE_BYTES
+
+    def _add_stage(
+        self,
+        stage: Stage,
+        reported: tuple[Operand, ...] | None,
+        budget: int,
+        is_last: bool,
+        is_buffer: bool = False,
+    ) -> list[Expression]:
+        is_exported = stage is self._exported_stage
+        if is_exported and stage.kernel is None and is_operand_amplified(stage.loop, stage.operands[0]):
+            expression, blocks = stage.operands[0].expression, stage.outputs[0].version.blocks
+            return [self._shuffle_expression(expression, blocks, budget, is_result=True)[0]]
+        if not (is_buffer or reported) and (spilled := self._spill_inputs(stage, budget)) is not stage:
+            reported = OriginalOperands(stage.operands)
+            stage.operands = spilled.operands  # The launch refers to stage by identity.
+        if not is_exported:
+            return super()._add_stage(stage, reported, budget, is_last, is_buffer)
+        if stage.per_tile:  # The slabs must follow the order of the tiles.
+            stage = replace(stage, loop=plan_ordered_loop(stage.loop))
+        ranges = [self._choose_ranges(stage.loop, output) for output in stage.outputs]
+        return list(self._export_stage(stage, reported, ranges, budget, is_result=True)[0])
+
+    def _should_join(self, stage: Stage, version: Version) -> bool:
+        return stage is self._exported_stage or super()._should_join(stage, version)
+
+    def _spill_inputs(self, stage: Stage, budget: int) -> Stage:
+        """Return stage with reads of scratch in place of what its passes would repeat, innermost first."""
+        skipped_keys: set[Hashable] = set()
+        while True:
+            shared = find_shared_reads(stage)
+            nodes = {key: node for key, node in shared.nodes.items() if key not in skipped_keys}
+            if not nodes:
+                return stage
+            key = min(nodes, key=lambda key: shared.count_levels(nodes[key]))
+            shared.nodes = {key: (node := nodes[key])}
+            skipped_keys.add(key)
+            if (region := _find_repeated_region(shared, stage, key, budget)) is None:
+                continue
+            values = make_region_view(node, region)
+            ranges = slice_grid(_find_task_grid(shared, stage, key), region)
+            source, markers = self._shuffle_expression(values, ranges, budget, is_result=False)
+            gate = Stored(self._join_markers(markers))
+            result: Expression = make_map(
+                source.shape, source.dtype_code, (source, gate), pack_importable(select_values)
+            )
+            skipped_keys.update(map(get_structure_key, (source, result)))
+            if result.shape != node.shape:
+                # No task reads the other elements.
+                zero = Literal((), source.dtype_code, pack_importable(np.zeros((), node.dtype)))
+                base = Strided(zero, node.shape, (), ((),) * len(region))
+                starts = tuple([start for start, _ in region])
+                result = Overlay(node.shape, source.dtype_code, (base, result), starts, (1,) * len(region))
+                skipped_keys.add(get_structure_key(result))
+            stage = stage.map_operands(partial(shared.replace_nodes, replacements={key: result}))
+
+    def _choose_ranges(self, loop: Loop, output: Output) -> Grid:
+        version = output.version
+        tiles = tuple(
+            merge_runs(((length, 1),) if axis is None else axis.chunks or loop.tiles[axis.loop_axis])
+            for axis, length in zip(output.axes, version.shape, strict=True)
+        )
+        is_large = get_tile_elements(tiles) * version.dtype.itemsize >= self._min_range_bytes
+        return tiles if is_large else get_output_blocks(loop, output.axes, version.shape)
+
+    def _shuffle_expression(
+        self, expression: Expression, ranges: Grid, budget: int, is_result: bool
+    ) -> tuple[Source, list[Version]]:
+        """Write expression in blocks of whole chunks, for readers of ranges. Return as _export_stage does."""
+        cluster, axes = self._launch.session.cluster_shape, make_identity_axes(len(ranges))
+        loop, levels = plan_shuffle(cluster, expression, ranges, self._min_range_bytes, budget)
+        spec, operands = OutputSpec(expression.shape, expression.dtype, axes), [Operand(expression, axes)]
+        for index, level in enumerate(levels, 1):
+            stage = Stage(loop, tuple(operands), (self._make_output(loop, spec),))
+            is_last = index == len(levels)
+            (source,), markers = self._export_stage(
+                stage, None, [level], budget, is_result and is_last, is_last
+            )
+            if not is_last:
+                gate = Stored(self._join_markers(markers))
+                loop = plan_tile_loop(level, cluster.shard_count)
+                operands = [Operand(source, axes), Operand(gate, (None,) * len(axes))]
+        return source, markers
+
+    def _export_stage(
+        self,
+        stage: Stage,
+        reported: tuple[Operand, ...] | None,
+        ranges: Sequence[Grid],
+        budget: int,
+        is_result: bool,
+        has_faces: bool = True,
+    ) -> tuple[list[Source], list[Version]]:
+        """Return the outputs of stage in scratch, and versions that exist once all have been written."""
+        loop, reported = stage.loop, reported or stage.operands
+        arrays, sources, self.is_scratch_used = [], [], True
+        for output, grid in zip(stage.outputs, ranges, strict=True):
+            version = output.version
+            blocks = get_output_blocks(loop, output.axes, version.shape)
+            layout = ScratchLayout(blocks, grid, version.dtype.itemsize, has_faces)
+            array, source = self._allocator.create_array(layout, version.dtype_code)
+            arrays.append(array)
+            sources.append(source)
+        shared, slab_bytes = find_shared_reads(stage), int(SLAB_FRACTION * budget)
+        boxes, inner_budget = self._plan_boxes(stage, shared, budget - slab_bytes, can_regroup=False)
+        all_markers, block_count = list[Version](), 0
+        for box in boxes or [get_loop_box(loop)]:
+            operands, buffers = (
+                self._add_buffers(stage, shared, box, inner_budget) if boxes else (stage.operands, [])
+            )
+            markers = []
+            for slab in _split_box(stage, box, slab_bytes):
+                part = self._restrict_stage(replace(stage, operands=operands), slab, False, block_count)
+                block_count += part.loop.placement.block_count
+                self._append_stage(part, reported)
+                for output, array in zip(part.outputs, arrays, strict=True):
+                    first_block = _find_first_block(loop, slab, output)
+                    markers.append(self._add_writer(output.version, array, first_block, is_result))
+            if buffers:
+                self._release_buffers(self._join_markers(markers), buffers)
+            all_markers += markers
+        return sources, all_markers
+
+    def _add_writer(
+        self, version: Version, array: ScratchArray, first_block: tuple[int, ...], is_result: bool
+    ) -> Version:
+        """Write and release each block of version. Return the marker, which has one element per block."""
+        loop = replace(plan_tile_loop(version.blocks, 1), placement=version.placement)
+        marker = self._make_output(loop, OutputSpec(*get_digest_layout(loop.tiles)))
+        kernel = pack_importable(partial(array.write_block, first_block))
+        operand = Operand(Stored(version), make_identity_axes(len(loop.tiles)))
+        writer = Stage(loop, (operand,), (marker,), WriterPayload(kernel.data) if is_result else kernel)
+        writer.takes_context = True
+        self._append_stage(writer, None)
+        self._append_stage(
+            Stage(loop, (Operand(Stored(marker.version), marker.axes),), (), released=version), None
+        )
+        return marker.version
+
+    def _join_markers(self, markers: Sequence[Version]) -> Version:
+        """Return a version with one element, which exists once all of markers do."""
+        if len(markers) > 1:  # No task then waits for the blocks of more than one slab.
+            markers = [self._join_markers([marker]) for marker in markers]
+        first = make_region_view(Stored(markers[0]), ((0, 1),) * len(markers[0].shape))
+        whole = (None,) * len(first.shape)
+        operands = [
+            Operand(first, whole),
+            *[Operand(Stored(item), (None,) * len(item.shape)) for item in markers],
+        ]
+        shard_count = markers[0].placement.shard_count
+        loop = plan_tile_loop((((1, 1),),), shard_count, len(self._launch.stages) % shard_count)
+        output = self._make_output(loop, OutputSpec(first.shape, first.dtype, whole))
+        self._append_stage(Stage(loop, tuple(operands), (output,)), None)
+        return output.version
+
+
+def _find_repeated_region(shared: SharedReads, stage: Stage, key: Hashable, budget: int) -> Region | None:
+    """Return what stage reads of its only shared node, if passes would repeat the work of that too often."""
+    loop, node = stage.loop, shared.nodes[key]
+    regions = shared.find_regions(get_loop_box(loop)).get(key)
+    if not regions or node.dtype.hasobject or needs_confinement(node):
+        return None
+    region = reduce(merge_regions, regions)
+    if prod(get_region_shape(region)) * node.dtype.itemsize <= budget:
+        return None
+    boxes = find_slabs(shared, loop.tiles, loop.blocks, budget)
+    count = len(boxes) or loop.placement.block_count
+    sample = boxes[count // 2] if boxes else loop.get_tile_ranges(count // 2)
+    work = count * sum(count_work(node, item) for item in shared.find_regions(sample).get(key, ()))
+    return region if work > MIN_SPILL_AMPLIFICATION * count_work(node, region) else None
+
+
+def _find_task_grid(shared: SharedReads, stage: Stage, key: Hashable) -> Grid:
+    """Return a partition of the only shared node into about the regions that the tasks of stage read."""
+    loop, shape = stage.loop, shared.nodes[key].shape
+    boxes = map(loop.get_tile_ranges, (0, loop.placement.block_count // 2))
+    regions = next(filter(None, (shared.find_regions(box).get(key) for box in boxes)), None)
+    lengths = get_region_shape(regions[0] if regions else make_full_region(shape))
+    grid = tuple(map(make_regular_chunks, shape, lengths))
+    for operand in stage.operands:
+        if operand.expression.shape == shape:  # Its blocks are exact, whereas a region includes halos.
+            blocks = get_operand_blocks(loop, operand)
+            sizes = map(get_max_chunk, blocks)
+            if get_grid_shape(blocks) == shape and all(
+                size <= length < 2 * size for size, length in zip(sizes, lengths, strict=True)
+            ):
+                return blocks
+    return grid
+
+
+def _split_box(stage: Stage, box: Region, max_bytes: int) -> list[Region]:
+    """Split a box of tiles between blocks, into slabs with at most max_bytes of outputs or with one block."""
+    loop = stage.loop
+    blocks = slice_grid(loop.blocks, box)
+    cells = tuple(map(group_chunks, slice_grid(loop.tiles, get_box_region(loop.tiles, box)), blocks))
+    max_elements = max_bytes * prod(get_grid_shape(loop.tiles)) // stage.get_allocated_bytes()
+    return [
+        tuple([(start + at, stop + at) for (start, stop), (at, _) in zip(ranges, box, strict=True)])
+        for ranges in (get_box_region(blocks, slab) for slab in iterate_slabs(cells, max_elements))
+    ]
+
+
+def _find_first_block(loop: Loop, box: Region, output: Output) -> tuple[int, ...]:
+    """Return the index, on each axis of output, of the block at the start of a box of tiles."""
+    indices = [get_bounds(chunks).index(start) for chunks, (start, _) in zip(loop.blocks, box, strict=True)]
+    return tuple([0 if axis is None else indices[axis.loop_axis] for axis in output.axes])

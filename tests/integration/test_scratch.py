@@ -1,0 +1,201 @@
+"""Shuffles and results that do not fit go through scratch. NumPy is the oracle."""
+
+import errno
+import os
+import shutil
+
+import numpy as np
+import pytest
+
+import reorder as ro
+from reorder.primitives import shuffle_levels
+from tests.capacity_support import (
+    SERIES_CHUNKS,
+    VALUES,
+    connect_with_capacity,
+    count_recomputed_tiles,
+    open_archive,
+)
+from tests.scratch_support import (
+    connect_with_scratch,
+    count_archive_bytes,
+    count_read_bytes,
+    list_scratch_arrays,
+)
+from tests.support import wait_until
+
+
+@pytest.fixture(params=["precise", "deferred"])
+def client(request, shared_cluster, tmp_path):
+    with connect_with_scratch(shared_cluster, tmp_path, mode=request.param) as client:
+        yield client
+    assert list_scratch_arrays(tmp_path) == []
+
+
+@pytest.fixture
+def series(client, tmp_path):
+    return open_archive(tmp_path).rechunk(SERIES_CHUNKS)
+
+
+def test_rechunk_decodes_the_archive_once(client, series, tmp_path):
+    assert len(list_scratch_arrays(tmp_path)) == 1
+    np.testing.assert_array_equal(series, VALUES)
+    np.testing.assert_allclose(np.median(series, axis=0), np.median(VALUES, axis=0))
+    np.testing.assert_array_equal(series[[20, 3, 3, 7]], VALUES[[20, 3, 3, 7]])
+    np.testing.assert_array_equal(series[1::5, 3:, ::-2], VALUES[1::5, 3:, ::-2])
+    np.testing.assert_array_equal(series[:, [0, 19], [5, 23]], VALUES[:, [0, 19], [5, 23]])
+    assert count_read_bytes(client) == count_archive_bytes(tmp_path)
+
+
+def test_merge_levels_are_deleted_after_the_commit(client, tmp_path, monkeypatch):
+    level_counts, plan_shuffle = [], shuffle_levels.plan_shuffle
+
+    def record_plan(*arguments):
+        level_counts.append(len((plan := plan_shuffle(*arguments)).levels))
+        return plan
+
+    monkeypatch.setattr(shuffle_levels, "MIN_FAN_OUT", 3)
+    monkeypatch.setattr("reorder.driver.frontend.scratch_passes.plan_shuffle", record_plan)
+    series = open_archive(tmp_path, (1, 20, 24)).rechunk(SERIES_CHUNKS)
+    wait_until(lambda: len(list_scratch_arrays(tmp_path)) == 1)
+    assert level_counts == [3]
+    np.testing.assert_array_equal(series, VALUES)
+    assert count_read_bytes(client) == count_archive_bytes(tmp_path)
+
+
+def test_chain_of_functions_runs_each_once_and_frees_its_inputs(client, tmp_path):
+    result = open_archive(tmp_path).rechunk(SERIES_CHUNKS)
+    for _ in range(3):
+        result = result.map_blocks(lambda tile: tile.cumsum(axis=0), dtype=float)
+    result = ro.map_overlap(lambda tile: np.roll(tile, 1, 2), result, depth=(0, 1, 1), boundary="periodic")
+    np.testing.assert_array_equal(result, np.roll(VALUES.cumsum(0).cumsum(0).cumsum(0), 1, 2))
+    assert count_recomputed_tiles(client) == 0
+    assert count_read_bytes(client) == count_archive_bytes(tmp_path)
+    wait_until(lambda: len(list_scratch_arrays(tmp_path)) == 1)
+
+
+def test_function_with_two_results(series):
+    low, high = ro.apply_gufunc(
+        lambda x: (np.minimum.accumulate(x, -1), (x > 0).astype("i2")),
+        "(t)->(t),(t)",
+        series.transpose(1, 2, 0),
+        output_dtypes=(float, "i2"),
+    )
+    np.testing.assert_array_equal(low, np.minimum.accumulate(VALUES).transpose(1, 2, 0))
+    np.testing.assert_array_equal(high, (VALUES > 0).transpose(1, 2, 0))
+
+
+def test_irreproducible_function_has_one_value(series):
+    noisy = series.map_blocks(lambda tile: tile + np.random.default_rng().random(tile.shape), dtype=float)
+    noise = np.asarray(noisy) - VALUES
+    assert len(np.unique(noise)) > VALUES.size // 2
+    np.testing.assert_array_equal(np.asarray(noisy) - VALUES, noise)
+
+
+def test_function_with_effects_runs_once_per_tile(series, tmp_path):
+    def record_tile(tile):
+        with open(tmp_path / "calls", "a") as file:
+            file.write("x")
+        return -tile
+
+    np.testing.assert_array_equal(series.map_blocks(record_tile, dtype=float), -VALUES)
+    assert len((tmp_path / "calls").read_text()) == series.npartitions
+
+
+@pytest.mark.parametrize("is_rechunked", [True, False])
+def test_task_error_is_raised_at_its_line_and_leaves_no_object(client, tmp_path, is_rechunked):
+    def fail_in_corners(lanes):
+        if np.isin(lanes[..., 0], VALUES[0, [9, 19], -1]).any():
+            raise KeyError("corner")
+        return lanes
+
+    array = open_archive(tmp_path)
+    array = array.rechunk(SERIES_CHUNKS) if is_rechunked else array
+    with pytest.raises(KeyError) as raised:
+        ro.apply_gufunc(fail_in_corners, "(t)->(t)", array, axis=0, output_dtypes=float, allow_rechunk=True)
+    fault = ro.get_fault(raised.value)
+    assert 9 in range(20)[fault.tile_slices[1]]
+    wait_until(lambda: len(list_scratch_arrays(tmp_path)) == is_rechunked)
+    assert [item.error_type for item in fault.find_failures()] == ["KeyError"] * 2
+    with pytest.raises(KeyError):
+        fault.rerun_task()
+
+
+@pytest.mark.parametrize(
+    "analyze",
+    [
+        lambda x: np.median(x, axis=0),
+        lambda x: np.sort(x, axis=0)[3],
+        lambda x: np.quantile(x[2:, 1:], 0.3, axis=0),
+        lambda x: np.abs(np.fft.rfft(x, axis=0)).max(axis=(1, 2)),
+    ],
+)
+def test_implicit_shuffle_decodes_the_archive_once(client, tmp_path, analyze):
+    np.testing.assert_allclose(analyze(open_archive(tmp_path)), analyze(VALUES))
+    assert count_read_bytes(client) <= count_archive_bytes(tmp_path)
+    wait_until(lambda: not list_scratch_arrays(tmp_path))
+
+
+@pytest.mark.parametrize("damage", ["flip", "truncate", "remove", "swap"])
+def test_damaged_object_raises(series, tmp_path, damage):
+    first, second = (list_scratch_arrays(tmp_path)[0] / name for name in "01")
+    data = bytearray(first.read_bytes())
+    data[len(data) // 2] ^= 1
+    if damage == "remove":
+        first.unlink()
+    else:
+        first.write_bytes({"flip": data, "truncate": data[:99], "swap": second.read_bytes()}[damage])
+    with pytest.raises(ro.ScratchError, match="compute the array again"):
+        series.sum().item()
+    np.testing.assert_array_equal(series[-1], VALUES[-1])
+
+
+def test_failing_scratch_rolls_back(client, tmp_path):
+    archive, (directory,) = open_archive(tmp_path), (tmp_path / "scratch").iterdir()
+    shutil.rmtree(directory)
+    directory.symlink_to(tmp_path / "unmounted")
+    with pytest.raises(ro.ScratchError, match="failed while writing"):
+        archive.rechunk(SERIES_CHUNKS)
+    directory.unlink()
+    np.testing.assert_array_equal(archive.rechunk(SERIES_CHUNKS), VALUES)
+
+
+def test_unwritable_scratch_is_refused_at_connect(shared_cluster, tmp_path):
+    (tmp_path / "file").touch()
+    with pytest.raises(ro.ScratchError, match=os.strerror(errno.ENOTDIR)):
+        ro.connect(shared_cluster.address, scratch=tmp_path / "file")
+
+
+def test_published_array_opens_for_a_client_without_scratch(shared_cluster, tmp_path):
+    with connect_with_scratch(shared_cluster, tmp_path) as client:
+        series = open_archive(tmp_path).rechunk(SERIES_CHUNKS)
+        client.publish("series", series)
+        client.publish("doubled", 2 * series)
+    shutil.rmtree(tmp_path / "archive")
+    assert len(list_scratch_arrays(tmp_path)) == 2
+    with ro.connect(shared_cluster.address) as client:
+        np.testing.assert_array_equal(client.get_published("series"), VALUES)
+        np.testing.assert_array_equal(client.get_published("doubled"), 2 * VALUES)
+        client.unpublish("series")
+        client.unpublish("doubled")
+    assert list_scratch_arrays(tmp_path) == []
+
+
+def test_durable_sync_does_not_rely_on_scratch(tmp_path):
+    with (
+        ro.LocalCluster(2, "256MiB", executors_per_node=1) as cluster,
+        connect_with_scratch(cluster, tmp_path) as client,
+    ):
+        series = open_archive(tmp_path).rechunk(SERIES_CHUNKS)
+        client.publish("series", series)
+        del series
+        with pytest.raises(ro.ClusterMemoryError, match="arrays in scratch"):
+            client.sync(durable=True)
+        client.sync(durable=True, allow_references=True)
+
+
+def test_result_that_fits_does_not_use_scratch(shared_cluster, tmp_path):
+    with connect_with_capacity(shared_cluster, 10, scratch=tmp_path / "scratch"):
+        result = open_archive(tmp_path).rechunk(SERIES_CHUNKS).map_blocks(np.negative)
+        np.testing.assert_array_equal(result, -VALUES)
+        assert list_scratch_arrays(tmp_path) == []
