@@ -101,10 +101,12 @@ class Committer:
         change = snapshot.plan_retention(tables.committed, cut.values)
         attempt = self._attempt = _Attempt(cut, change, self.backlog, urgency, now)
         attempt.durability_request, self.backlog = durability_request, Backlog(now)
+        blocking_values = snapshot.find_blocking_values(tables.retired) if change.is_behind else {}
+        snapshot.has_blocking_values = bool(blocking_values)
         if snapshot.is_blocked(cut.values):
             self._record_snapshot_error(attempt, True, "an array that was not durable has been lost")
-        elif change.is_behind and (values := snapshot.find_blocking_values(tables.retired)):
-            attempt.snapshot_error = make_reference_error(values.values())
+        elif blocking_values:
+            attempt.snapshot_error = make_reference_error(blocking_values.values())
         elif durability_request is not None or change.is_behind:
             is_complete = durability_request is not None and durability_request.level == SyncLevel.DURABLE
             change = snapshot.plan_advance(tables.retired, cut.values, is_complete)

@@ -81,6 +81,8 @@ class Snapshot:
         )
         self.allowed_references: dict[str, Expression] = {key: values[key].expression for key in self.keys}
         """By key, the expressions that may need their files."""
+        self.has_blocking_values = self.is_behind
+        """As of the latest cut. Otherwise a sync need not ask the I/O thread for them."""
 
     def record_sync(self, values: Mapping[str, Value]) -> None:
         self._synced_keys = {key for key, value in values.items() if not _reads_file(value)}

@@ -146,7 +146,9 @@ class Session(FrontEnd):
             else:
                 self._check_snapshot(repeats_error=self.channel.snapshot.is_active)
             if self.channel.snapshot.is_active:
-                self.inspect_core(lambda core: core.tables.snapshot.record_sync(core.tables.committed))
+                self.channel.snapshot.record_sync(
+                    {item.key: item.get_value() for item in self.get_registers()}
+                )
 
     def _check_snapshot(self, repeats_error: bool) -> None:
         """Without repeats_error, raise only for a value that the program does not know to be volatile."""
@@ -167,6 +169,8 @@ class Session(FrontEnd):
             self._advance_snapshot(SyncLevel.SNAPSHOT, raises)
 
     def _find_blocking_values(self) -> dict[str, Value]:
+        if not self.channel.snapshot.has_blocking_values:
+            return {}
         return self.inspect_core(lambda core: core.tables.snapshot.find_blocking_values(core.tables.retired))
 
     def _store_blocking_arrays(self) -> None:
