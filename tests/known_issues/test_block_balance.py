@@ -1,4 +1,4 @@
-"""The shard map balances shards, and arrays of few blocks all use the same few of them."""
+"""The shard map balances shards, so large arrays of few blocks must not all use the same few of them."""
 
 from collections import Counter
 
@@ -10,7 +10,6 @@ from reorder.coordinator.shard_map import choose_shards_per_executor, sort_membe
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all arrays use the same 7 of 32 shards")
 def test_arrays_of_few_blocks_are_spread_evenly():
     with (
         ro.LocalCluster(4, "96MiB", executors_per_node=1, disk_limit="64MiB") as cluster,

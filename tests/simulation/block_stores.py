@@ -138,7 +138,7 @@ class SimulatedStore:
     def set_loss_handler(self, handler):
         self._on_loss = handler
 
-    def allocate(self, nbytes):
+    def allocate(self, nbytes, spare_bytes=0):
         if self.full_probability and self._random.random() < self.full_probability:
             self.discard_version(CACHE_VERSION_ID)
             raise StorageFullError(f"cannot allocate {nbytes} bytes")

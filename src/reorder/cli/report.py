@@ -154,6 +154,8 @@ def _describe_state(status: ClusterStatus) -> str:
     state = "running" if status.members else "no nodes"
     if status.repairing_shard_count:
         state = f"repairing {status.repairing_shard_count} of {status.shard_count} shards"
+    if full_count := sum(bool(entry.metrics.get("shards_without_space")) for entry in status.members):
+        state += f"; {full_count} node(s) have no space for further copies, so add a node or drop arrays"
     if status.unreachable_nodes:
         state += f"; cannot join, because members cannot reach them: {', '.join(status.unreachable_nodes)}"
     return state

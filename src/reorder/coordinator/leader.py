@@ -201,6 +201,7 @@ class Leader:
                 lease_deadline,
                 self._record.get_position(),
                 log.history_id,
+                self._repair.is_stalled(self._now),
             ),
         )
 
@@ -260,6 +261,8 @@ class Leader:
             self._repair.add_report(
                 heartbeat.member.node_id, heartbeat.repaired_shards, heartbeat.lacks_only_lost_blocks
             )
+            pending_count = heartbeat.metrics.get("blocks_to_repair", 0)
+            self._repair.record_progress(heartbeat.member.node_id, pending_count, self._now)
             shards = self._record.shards
             if released := [
                 number for number in heartbeat.former_shards if not shards[number].former_holders

@@ -1,8 +1,12 @@
 """The leader's knowledge of which holders have every committed block of their shards."""
 
 from collections.abc import Collection
+from math import inf
 
 from reorder.coordinator.record import Record
+
+STALL_TIMEOUT = 12.0
+"""Two retries of a repair that has found no space."""
 
 
 class RepairTracker:
@@ -13,9 +17,21 @@ class RepairTracker:
         self._releasable_shards: list[int] = []
         self._finished_ids: set[str] = set()
         """The nodes that lack only blocks which no member has."""
+        self._pending_counts: dict[str, float] = {}
+        self._progress_time = -inf
 
     def handle_epoch(self) -> None:
         self._repaired_shards, self._releasable_shards, self._finished_ids = {}, [], set()
+        self._pending_counts = {}
+
+    def record_progress(self, node_id: str, pending_count: float, now: float) -> None:
+        """pending_count is the number of blocks that the node has yet to repair."""
+        if pending_count < self._pending_counts.get(node_id, inf):
+            self._progress_time = now
+        self._pending_counts[node_id] = pending_count
+
+    def is_stalled(self, now: float) -> bool:
+        return now - self._progress_time >= STALL_TIMEOUT
 
     def add_report(self, node_id: str, repaired_shards: list[int], lacks_only_lost_blocks: bool) -> None:
         record = self._record

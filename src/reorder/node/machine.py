@@ -206,7 +206,7 @@ class NodeMachine:
         self._partial_copies.handle_tick(now)
         self._is_progress_due = True
         if self._epoch is not None:
-            self._epoch.transfers.handle_tick(now)
+            self._epoch.transfers.handle_tick(now, self.link.is_repair_stalled)
             if self._epoch.shortage_deadline != inf and not self._has_shortage(self._epoch):
                 self._epoch.shortage_deadline = inf
 

@@ -46,6 +46,8 @@ class ClusterShape(NamedTuple):
     node_count: int = 1
     overloaded_shards: frozenset[int] = frozenset()
     """Their holders have much more than their share of the arrays with few blocks."""
+    min_rotated_elements: int = 1 << 62
+    """Larger arrays start at different shards, so that together they use all of them."""
 
     @property
     def executor_count(self) -> int:
@@ -90,7 +92,19 @@ def plan_loop(
         shard = find_first_shard([operand.expression for operand in operands])
         offset = (seed * cluster.shards_per_executor if shard is None else shard) % cluster.shard_count
         loop = Loop(tiles, loop.blocks, Placement(loop.placement.block_count, cluster.shard_count, offset))
+    elif aligned is None and prod(get_grid_shape(tiles)) >= cluster.min_rotated_elements:
+        loop = _rotate_loop(loop, cluster, seed)
     return _avoid_overloaded_shards(loop, cluster) if cluster.overloaded_shards else loop
+
+
+def _rotate_loop(loop: Loop, cluster: ClusterShape, seed: int) -> Loop:
+    """Move each block by less than the gap to the next, which mostly keeps it on the same node."""
+    block_count = loop.placement.block_count
+    if (gap := cluster.shard_count // max(1, block_count)) < 2:
+        return loop
+    # Multiples of the golden ratio are spread evenly, whatever the step between the seeds of a loop.
+    offset = int(seed * 0.6180339887 % 1 * gap)
+    return Loop(loop.tiles, loop.blocks, Placement(block_count, cluster.shard_count, offset))
 
 
 @lru_cache(maxsize=256)

@@ -57,6 +57,8 @@ class LeaderContact(ControlMessage):
     """On the receiver's clock. Until then, this member may run tasks with external effects."""
     position: HistoryPosition | None = None
     history_id: str = ORIGINAL_HISTORY_ID
+    is_repair_stalled: bool = False
+    """No repair has progressed for a while, so no former holder should expect the release of a shard."""
 
 
 class NotLeader(ControlMessage):

@@ -80,6 +80,7 @@ class CoordinatorLink:
         """When a part of a large message last arrived from the leader."""
         self.is_commit_requested = False
         """Nodes wait to leave or to take over shards. The driver should commit whatever retires."""
+        self.is_repair_stalled = False
         self.has_uncommitted_work = False
         """Kept current by the driver. While it is true, primaries move only if they must."""
         self.pins_level = False
@@ -283,6 +284,7 @@ class CoordinatorLink:
         self._connected_coordinators.add(peer)
         self.last_contact_time = self._now
         self.is_commit_requested = message.requests_commit
+        self.is_repair_stalled = message.is_repair_stalled
         self.lease_deadline = max(self.lease_deadline, message.lease_deadline)
         self.history_id = self.history_id or message.history_id
         old, new = self.position, message.position

@@ -49,8 +49,11 @@ class Store(Protocol):
     def set_loss_handler(self, handler: Callable[[], None]) -> None:
         """Call handler whenever keys disappear because their only copy was a corrupt or missing segment."""
 
-    def allocate(self, nbytes: int) -> Buffer:
-        """Return an unnamed, 64-byte aligned buffer with one pin, or raise StorageFullError. Never waits."""
+    def allocate(self, nbytes: int, spare_bytes: int = 0) -> Buffer:
+        """Return an unnamed, 64-byte aligned buffer with one pin, or raise StorageFullError. Never waits.
+
+        It is in memory only if spare_bytes stay free there.
+        """
 
     def insert(self, key: BlockKey, buffer: Buffer) -> None:
         """Name a filled buffer, unless key exists. The caller keeps its pin."""

@@ -77,14 +77,15 @@ class BlockStore:
     def set_loss_handler(self, handler: Callable[[], None]) -> None:
         self._persistence.on_loss = handler
 
-    def allocate(self, nbytes: int) -> Buffer:
+    def allocate(self, nbytes: int, spare_bytes: int = 0) -> Buffer:
         if nbytes < 0:
             raise ValueError(f"nbytes={nbytes} must not be negative")
         memory = self._memory
         size = round_up(nbytes, memory.alignment)
         min_unbacked_bytes = self._reserved_bytes and min(self._reserved_bytes, memory.get_unbacked_bytes())
-        offset = memory.allocate(size) if size else 0
-        if offset is None:
+        may_use_memory = not spare_bytes or self._free_memory(size + spare_bytes)
+        offset = (memory.allocate(size) if size else 0) if may_use_memory else None
+        if offset is None and may_use_memory:
             self._evict_range(size)
             offset = memory.allocate(size)
         if offset is None:
@@ -95,7 +96,7 @@ class BlockStore:
                 if not has_cached_blocks:
                     raise
             self.discard_version(CACHE_VERSION_ID)
-            return self.allocate(nbytes)
+            return self.allocate(nbytes, spare_bytes)
         if min_unbacked_bytes and self._trim_arena(min_unbacked_bytes) > 0:
             with suppress(StorageFullError):  # The reservation is an estimate, so it never fails a launch.
                 block = self._allocate_overflow(nbytes)
@@ -342,6 +343,15 @@ class BlockStore:
             for block in blocks:
                 self._table.evict(block)
         return unbacked_bytes - memory.get_unbacked_bytes()
+
+    def _free_memory(self, nbytes: int) -> bool:
+        """Evict blocks until nbytes of the arena are free, and return whether they are."""
+        memory = self._memory
+        if (missing_bytes := nbytes - memory.capacity + memory.allocator.used_bytes) > 0:
+            for block in self._table.eviction_queue.select_oldest_blocks(missing_bytes):
+                self._table.evict(block)
+            self._persistence.start_batch()
+        return memory.capacity - memory.allocator.used_bytes >= nbytes
 
     def _evict_range(self, size: int) -> None:
         queue = self._table.eviction_queue

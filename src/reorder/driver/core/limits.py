@@ -10,6 +10,8 @@ from reorder.primitives.planning import ClusterShape
 from reorder.protocol.cluster import View
 
 USABLE_STORAGE_FRACTION = 0.9
+ROTATED_CAPACITY_DIVISOR = 32
+"""An array of 8-byte elements that takes this fraction of the storage can fill the holders of its shards."""
 MAX_WINDOW_UPLOAD_BYTES = 1 << 28
 
 
@@ -20,9 +22,13 @@ class Limits(NamedTuple):
     """For one copy of all data, in memory and on disk."""
     replica_count: int
 
+    @property
+    def reserve_bytes(self) -> int:
+        return self.capacity_bytes // 20
+
     def can_store(self, stored_bytes: int, new_bytes: int) -> bool:
         """Small results may use a reserve, so that the arrays of a full cluster can still be inspected."""
-        reserve_bytes = self.capacity_bytes // 20 if new_bytes < self.capacity_bytes // 200 else 0
+        reserve_bytes = self.reserve_bytes if new_bytes < self.reserve_bytes // 10 else 0
         return stored_bytes + new_bytes <= self.capacity_bytes + reserve_bytes
 
     def get_prediction_limit(self, stored_bytes: int) -> Load:
@@ -46,6 +52,7 @@ def compute_limits(view: View, settings: Settings) -> Limits:
             view.shards_per_executor,
             executor_bytes,
             len(members),
+            min_rotated_elements=storage_bytes // (8 * ROTATED_CAPACITY_DIVISOR),
         ),
         Load(
             settings.max_window_launches,

@@ -31,12 +31,22 @@ class Admission:
         self._payloads: dict[int, bytes] = {}
         """By identity, the large payloads since the window was last empty. Launches often share one."""
         self._payload_bytes = 0
+        self._excess_bytes = 0
+        """By which the live arrays exceed a capacity that has fallen. Some of their blocks lack a copy."""
 
     def get_free_bytes(self) -> int:
         """Return the capacity for one copy that neither live arrays nor unretired launches take."""
         channel = self._queue.channel
         used_bytes = channel.stored_bytes + self._queue.get_unretired_load().nbytes
         return max(0, channel.limits.capacity_bytes - used_bytes)
+
+    def _can_store(self, nbytes: int) -> bool:
+        """The nodes keep a reserve from repairs, so small results still fit after the capacity has fallen."""
+        limits, stored_bytes = self._queue.channel.limits, self._queue.channel.stored_bytes
+        excess_bytes = max(0, stored_bytes - limits.capacity_bytes)
+        if not self._excess_bytes <= excess_bytes <= self._excess_bytes + limits.reserve_bytes:
+            self._excess_bytes = excess_bytes
+        return limits.can_store(stored_bytes - self._excess_bytes, nbytes)
 
     def admit_launch(self, origin: Origin, record: LogRecord, refusal_reason: str = "") -> None:
         queue = self._queue
@@ -48,7 +58,7 @@ class Admission:
             return
         channel, limits = queue.channel, queue.channel.limits
         load = queue.get_unretired_load().add(record.load)
-        if record.load.nbytes and not limits.can_store(channel.stored_bytes, load.nbytes):
+        if record.load.nbytes and not self._can_store(load.nbytes):
             self._require_storage(origin, record, refusal_reason)
         elif not load.is_within(limits.window):
             is_batch_alone = queue.submitted_load.launches == channel.retired_load.launches
@@ -116,7 +126,7 @@ class Admission:
         # Retirement frees the dead versions that are not committed, and copies nothing.
         for level in (SyncLevel.OBSERVABLE, SyncLevel.COMMITTED):
             self._waiter.wait_for_level(level)
-            if channel.limits.can_store(channel.stored_bytes, nbytes):
+            if self._can_store(nbytes):
                 return True
         return False
 
@@ -132,7 +142,7 @@ class Admission:
             return
         gc.collect()  # A traceback in a reference cycle keeps the temporaries of its frames alive.
         self._waiter.wait_for_level(SyncLevel.COMMITTED)
-        if channel.limits.can_store(channel.stored_bytes, nbytes):
+        if self._can_store(nbytes):
             return
         error = ClusterMemoryError(
             f"{origin.operation} needs {nbytes:,} bytes, but live arrays take {channel.stored_bytes:,} "

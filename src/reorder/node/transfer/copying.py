@@ -50,6 +50,7 @@ class BlockCopier:
         repair_source: int | None = None,
         is_background: bool = False,
         is_repair: bool = False,
+        spare_bytes: int = 0,
     ) -> BlockCopy:
         """Copy a block from its primary, or from the member with the index repair_source."""
         copy = BlockCopy(version, block, is_repair)
@@ -64,7 +65,14 @@ class BlockCopier:
             region = version.get_block_region(block)
             is_commit_copy = repair_source is None and not is_background
             copy.transfer = self._fetcher.fetch_part(
-                copy, version, block, region, repair_source, is_background, is_commit_copy=is_commit_copy
+                copy,
+                version,
+                block,
+                region,
+                repair_source,
+                is_background,
+                is_commit_copy=is_commit_copy,
+                spare_bytes=spare_bytes,
             )
         return copy
 
@@ -124,7 +132,7 @@ class BlockCopier:
             self._end_copy(copy, transfer, None)
         else:
             try:
-                buffer = self._store.allocate(transfer.nbytes)
+                buffer = self._store.allocate(transfer.nbytes, transfer.spare_bytes)
             except StorageFullError as error:
                 self._end_copy(copy, transfer, BlockFailure(FaultKind.STORAGE_FULL, str(error)))
                 return

@@ -73,9 +73,9 @@ class TransferEngine:
             case CancelReplication():
                 self._replicator.cancel_commands()
 
-    def handle_tick(self, now: float) -> None:
+    def handle_tick(self, now: float, is_repair_stalled: bool) -> None:
         self.repair.handle_tick(now)
-        self._replicator.handle_tick(now)
+        self._replicator.handle_tick(now, is_repair_stalled)
 
     def handle_released_shards(self, shards: list[int]) -> None:
         self._replicator.handle_released_shards(shards)

@@ -63,6 +63,7 @@ class Transfer:
         "request",
         "retries",
         "source",
+        "spare_bytes",
         "target",
         "version",
     )
@@ -83,6 +84,8 @@ class Transfer:
         self.region = region
         self.is_repair = is_repair
         self.is_commit_copy = False
+        self.spare_bytes = 0
+        """Memory that the allocation of buffer must leave free."""
         self.is_resumable = False
         """When its read ends, the buffer becomes a PartialCopy."""
         self.priority = priority
@@ -143,6 +146,7 @@ class BlockFetcher:
         is_background: bool = False,
         target: PartTarget | None = None,
         is_commit_copy: bool = False,
+        spare_bytes: int = 0,
     ) -> Transfer:
         """Return a transfer from the block's primary, or from the member with the index repair_source.
 
@@ -161,7 +165,8 @@ class BlockFetcher:
             priority = (is_background, self._transfer_count)
             transfer = Transfer(owner, version, block, region, repair_source is not None, priority)
             transfer.target, transfer.is_commit_copy = target, is_commit_copy
-            if repair_source is None and not is_background and target is None:
+            transfer.spare_bytes = spare_bytes
+            if repair_source is None and not (is_background or spare_bytes) and target is None:
                 self._shared[transfer.key, region] = transfer
             self.reserved_bytes += transfer.reserved_bytes
             self._request_part(transfer, owner)
@@ -276,7 +281,7 @@ class BlockFetcher:
         if transfer.nbytes <= MAX_INLINE_BYTES:
             transfer.source = data
         else:
-            transfer.buffer = self._store.allocate(transfer.nbytes)
+            transfer.buffer = self._store.allocate(transfer.nbytes, transfer.spare_bytes)
             self._store.get_memory(transfer.buffer)[:] = data
             transfer.source = transfer.buffer.location
 
@@ -287,7 +292,7 @@ class BlockFetcher:
             self._store.retain(buffer)
         else:
             copy = self._partial_copies.take_copy(transfer.key, transfer.nbytes)
-            buffer = copy.buffer if copy else self._store.allocate(transfer.nbytes)
+            buffer = copy.buffer if copy else self._store.allocate(transfer.nbytes, transfer.spare_bytes)
         transfer.buffer = buffer
         transfer.read = BulkRead(
             owner.address,

@@ -23,6 +23,8 @@ from reorder.protocol.version import BlockKey, Version
 
 MAX_REPAIR_BYTES = 1 << 25
 MAX_REPAIR_TRANSFERS = 64
+RESERVE_FRACTION = 0.05
+"""Of memory plus disk. A repair leaves it free in memory, so that tasks still run on a full cluster."""
 REPAIR_RETRY_SECONDS = 5.0
 """After a repair has found no space."""
 
@@ -59,11 +61,15 @@ class Repair:
         self._retry_time = 0.0
         self._complete_shards: list[int] = []
         """Shards that have no pending block and have not been reported."""
+        memory_bytes, disk_bytes = context.member.memory_bytes, context.member.disk_bytes
+        self._reserve_bytes = int(min(RESERVE_FRACTION * (memory_bytes + disk_bytes), memory_bytes // 8))
         self._draining_sources = DrainingSources(context.view)
-        endangered_shards = self._draining_sources.by_shard.keys() & context.primary_shards
+        self._endangered_shards = self._draining_sources.by_shard.keys() & context.primary_shards
         held_blocks = list(context.iterate_held_blocks(catalog.versions.values()))
-        if endangered_shards:
-            held_blocks.sort(key=lambda item: item[0].placement.get_shard(item[1]) not in endangered_shards)
+        if self._endangered_shards:
+            held_blocks.sort(
+                key=lambda item: item[0].placement.get_shard(item[1]) not in self._endangered_shards
+            )
         for version, block in held_blocks:
             key, shard = (version.id, block), version.placement.get_shard(block)
             if version.id in catalog.durable_versions:
@@ -171,10 +177,12 @@ class Repair:
             self.blocked_shards.add(version.placement.get_shard(block))
             self._waiters.announce_failure(key, failure)
         elif sources:
-            self._active[key] = (
-                self._copier.start_copy(version, block, sources[0], is_repair=True),
-                sources[1:],
+            is_endangered = version.placement.get_shard(block) in self._endangered_shards
+            spare_bytes = 0 if is_endangered else self._reserve_bytes
+            copy = self._copier.start_copy(
+                version, block, sources[0], is_repair=True, spare_bytes=spare_bytes
             )
+            self._active[key] = (copy, sources[1:])
             self._active_bytes += version.get_region_nbytes(version.get_block_region(block))
         else:
             self._waiters.announce_loss(key)

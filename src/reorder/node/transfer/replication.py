@@ -20,7 +20,10 @@ FOREGROUND_FRACTION = 0.25
 """Share of the arena that copies in flight may take while the program waits for them."""
 MAX_BACKGROUND_BYTES = 1 << 23
 RELEASE_TIMEOUT = 12.0
-"""A failed write to disk waits this long for the release of a former shard: two retries of a repair."""
+"""A failed write to disk waits this long for the release of a former shard: two retries of a repair.
+
+It waits longer while repairs progress.
+"""
 
 
 class _OpenCommand:
@@ -57,10 +60,10 @@ class Replicator:
         self._former_shards.difference_update(shards)
         self._release_deadline = inf
 
-    def handle_tick(self, now: float) -> None:
+    def handle_tick(self, now: float, is_repair_stalled: bool) -> None:
         for state in [state for state in self._commands.values() if state.awaits_release]:
             self._release_deadline = min(self._release_deadline, now + RELEASE_TIMEOUT)
-            if now >= self._release_deadline:
+            if now >= self._release_deadline and is_repair_stalled:
                 self._former_shards.clear()
             if len(self._former_shards) < state.former_shard_count:
                 state.awaits_release = False
