@@ -57,3 +57,4 @@ from .errors import UnrepeatableResultError as UnrepeatableResultError
 from .files.zarr_arrays import from_zarr as from_zarr
 from .files.zarr_arrays import to_zarr as to_zarr
 from .user_code.classification import declare_irreproducible as declare_irreproducible
+from .xarray.checkpoints import restore as restore

@@ -5,7 +5,7 @@ import importlib
 import logging
 import os
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import ExitStack
 from functools import cached_property, reduce
 from pathlib import Path
@@ -16,7 +16,6 @@ import numpy as np
 
 from reorder.array.core.array import Array
 from reorder.array.core.lowering import make_literal
-from reorder.array.core.reading import evaluate_on_driver
 from reorder.array.core.views import ComponentView, ReshapeView, StridedView, apply_view
 from reorder.dashboard.history import SessionHistory
 from reorder.deploy.batch.client_checks import (
@@ -27,7 +26,7 @@ from reorder.deploy.batch.client_checks import (
 )
 from reorder.deploy.local import LocalCluster
 from reorder.driver.backend import ThreadBackend
-from reorder.driver.frontend import faults, publication
+from reorder.driver.frontend import faults
 from reorder.driver.frontend.arguments import PassedArray, list_passed_arrays
 from reorder.driver.frontend.deferred import DeferredBlock
 from reorder.driver.frontend.faults import Fault
@@ -46,6 +45,7 @@ from reorder.driver.launch import Register
 from reorder.driver.runahead.controller import RunaheadController
 from reorder.driver.settings import Mode, Settings
 from reorder.errors import SHUTDOWN_MESSAGE, ClusterError
+from reorder.files.checkpoints.restoring import plan_hold_release
 from reorder.files.scratch_location import get_scratch_prefix, open_scratch
 from reorder.files.selections import make_arrays_durable, prepare_publication, publish_values
 from reorder.notebook.cleanup import install_cell_cleanup
@@ -63,6 +63,7 @@ if TYPE_CHECKING:
     from matplotlib.figure import Figure
 
     from reorder.dashboard.service import Dashboard
+    from reorder.files.checkpoints.catalog import CheckpointRecord
 
 _CHANGEABLE_SETTINGS = ("mode", "max_gather_bytes", "progress_bar", "short_tracebacks")
 _logger = logging.getLogger(__name__)
@@ -320,18 +321,31 @@ class Client:
 
     def get_published(self, name: str) -> Any:
         """Return a copy-on-write copy of what was published as name."""
-        registers, is_object = publication.copy_values(self.session, name)
-        first, *arrays = map(Array.from_register, registers)
-        if not is_object:
-            return first
-        pickled = evaluate_on_driver(first.get_expression()).tobytes()
-        return importlib.import_module("reorder.xarray.publishing").join_object(pickled, arrays)
+        return importlib.import_module("reorder.xarray.publishing").get_published(self.session, name)
 
     def get_published_names(self) -> list[str]:
         return self.session.get_published_names()
 
     def unpublish(self, name: str) -> None:
         self.session.unpublish(name)
+
+    def checkpoint(
+        self,
+        url: str | os.PathLike[str],
+        values: dict[str, Any] | None = None,
+        *,
+        incremental: bool = True,
+        storage_options: Mapping[str, Any] | None = None,
+    ) -> "CheckpointRecord":
+        """Write arrays and xarray objects to url by name, atomically, so that reorder.restore returns them.
+
+        values defaults to all published names. With incremental, only what differs from the latest
+        checkpoint at url is written. This is a sync point.
+        """
+        record: CheckpointRecord = importlib.import_module("reorder.xarray.checkpoints").write_checkpoint(
+            self.session, url, values, incremental, storage_options
+        )
+        return record
 
     def recover_arrays(self) -> dict[str, Array]:
         """Take over the committed arrays of earlier clients, keyed by their creating "filename:lineno".
@@ -366,7 +380,9 @@ class Client:
             with self._resources:
                 self._is_closed = True
                 if self._session is not None:
+                    release_holds = plan_hold_release(self._session, keep_arrays, self.cluster is not None)
                     self._session.close(wait, keep_arrays and self.cluster is None)
+                    release_holds()
 
     def _close_at_exit(self) -> None:
         if self._session is not None:

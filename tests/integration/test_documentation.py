@@ -98,6 +98,8 @@ def test_commands_and_options_exist(page):
     for line in (line for block in get_shell_blocks(page) for line in block):
         if match := re.search(r"(?:^| )reorder ([a-z]+)(.*)", line):
             command = main.get_command(click.Context(main), match[1])
+            if isinstance(command, click.Group):
+                command = command.get_command(click.Context(command), match[2].split()[0])
             assert command is not None, line
             options = {name for option in command.params for name in (*option.opts, *option.secondary_opts)}
             assert set(re.findall(r" (--[a-z-]+)", match[2])) <= options, line

@@ -14,6 +14,7 @@ _COMMANDS = {
     "drain": ("admin:drain_members", "Move the data of some nodes to the others, and stop them."),
     "down": ("admin:stop_cluster", "Stop a cluster."),
     "restore": ("restore:restore_data_directory", "Restore a cluster's data directory from a backup."),
+    "checkpoint": ("checkpoint:manage_checkpoints", "List, verify and prune checkpoints."),
     "demo": ("demo:demo", "Run a climate analysis that recovers from two task failures."),
     "init": ("multi_host:create_connection_file", "Create the connection file of a multi-host cluster."),
     "coordinator": ("multi_host:run_coordinator", "Start or replace one coordinator replica."),

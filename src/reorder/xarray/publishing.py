@@ -3,19 +3,25 @@
 import io
 import sys
 import warnings
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from datetime import timedelta, timezone
 from typing import Any
 from zoneinfo import ZoneInfo
 
 import cloudpickle
+import numpy as np
 import xarray as xr
 
 from reorder.array.core.array import Array
+from reorder.array.core.lowering import make_literal
+from reorder.array.core.reading import evaluate_on_driver
+from reorder.driver.frontend import publication
+from reorder.driver.frontend.session import Session
 from reorder.files.object_store.credentials import is_store_or_file_system
 from reorder.primitives.exceptions import ClassPreservingUnpickler
 from reorder.primitives.public_pickles import remove_credentials
+from reorder.primitives.tiling import make_single_tile
 from reorder.xarray.objects import get_variables, is_distributed
 from reorder.xarray.stored_objects import reduce_object
 
@@ -70,9 +76,13 @@ class _PortableUnpickler(_ArrayUnpickler):
 
 
 def split_object(data: object) -> tuple[bytes, list[Array]]:
-    """Variables that are not distributed are loaded, so that the pickle depends on no file."""
     if not isinstance(data, xr.DataArray | xr.Dataset | xr.DataTree):
         raise TypeError(f"publish takes an Array, DataArray, Dataset or DataTree, not {type(data).__name__}")
+    return _dump_object(prepare_object(data))
+
+
+def prepare_object(data: xr.DataArray | xr.Dataset | xr.DataTree) -> Any:
+    """Return a copy in which the variables that are not distributed are loaded, so that they need no file."""
     data = data.copy(deep=False)
     for item in data.subtree if isinstance(data, xr.DataTree) else [data]:
         # The function that closes the file refers to its store, and so to the credentials.
@@ -82,7 +92,27 @@ def split_object(data: object) -> tuple[bytes, list[Array]]:
             _clean_encoding(variable.encoding)
             if not is_distributed(variable):
                 variable.load()
-    return _dump_object(data)
+    return data
+
+
+def get_published(session: Session, name: str) -> Any:
+    registers, is_object = publication.copy_values(session, name)
+    first, *arrays = map(Array.from_register, registers)
+    return join_object(evaluate_on_driver(first.get_expression()).tobytes(), arrays) if is_object else first
+
+
+def publish_references(session: Session, values: Mapping[str, Any]) -> None:
+    """Publish each value under its name without reading its files. A value of another type publishes none."""
+    parts = {
+        name: None if isinstance(value, Array) else split_object(value) for name, value in values.items()
+    }
+    with session.get_lock():
+        for name, part in parts.items():
+            items = [(array.get_expression(), array.tiles) for array in (part[1] if part else [values[name]])]
+            if part:
+                header = make_literal(np.frombuffer(part[0], np.uint8))
+                items.insert(0, (header, make_single_tile(header.shape)))
+            session.publish(name, items, part is not None)
 
 
 def _dump_object(data: object) -> tuple[bytes, list[Array]]:
@@ -112,7 +142,7 @@ def join_object(pickled: bytes, arrays: Sequence[Array]) -> Any:
         if _has_omitted_object(data):
             raise
         message = f"the published object is loaded without {', '.join(omitted_names)}, because of {error!r}"
-        warnings.warn(message, RuntimeWarning, stacklevel=3)
+        warnings.warn(message, RuntimeWarning, stacklevel=4)
         return data
 
 

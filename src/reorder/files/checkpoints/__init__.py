@@ -1,0 +1,1 @@
+"""Atomic and incremental checkpoints in a block store. See docs/reference/checkpoint-format.md."""

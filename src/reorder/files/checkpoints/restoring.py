@@ -1,0 +1,124 @@
+"""Opens a checkpoint, and holds it against pruning while its arrays can be read.
+
+A reader creates its hold and then reads the catalog. A prune creates its manifest and then lists the holds.
+So the reader sees that its checkpoint was dropped, or the prune sees the hold.
+"""
+
+import errno
+import json
+import os
+import re
+import secrets
+import socket
+import warnings
+from collections.abc import Callable
+from contextlib import suppress
+from typing import NamedTuple
+from weakref import WeakKeyDictionary
+
+from reorder.array.core.array import Array
+from reorder.array.core.lowering import create_array
+from reorder.driver.frontend.session import Session
+from reorder.files.checkpoints.arrays import ArrayEntry, CheckpointSource
+from reorder.files.checkpoints.catalog import (
+    HOLD_PREFIX,
+    NO_SPACE_ERRORS,
+    Manifest,
+    list_holds,
+    read_catalog,
+    read_manifest,
+    select_number,
+)
+from reorder.primitives.block_store import BlockStore
+from reorder.primitives.expressions import Source, iterate_leaves
+from reorder.protocol.grid import Grid
+
+
+class _Hold(NamedTuple):
+    store: BlockStore
+    key: str
+    table_ids: list[bytes]
+    """As they occur in the payload of a source."""
+
+
+_session_holds: WeakKeyDictionary[Session, list[_Hold]] = WeakKeyDictionary()
+
+
+def _create_hold(store: BlockStore, key: str) -> bool:
+    """A checkpoint in a read-only or full store can be restored too."""
+    try:
+        store.put_object(key, [json.dumps({"host": socket.gethostname(), "pid": os.getpid()}).encode()])
+    except OSError as error:
+        if error.errno in NO_SPACE_ERRORS:
+            message = f"url={store.url!r} is full, so nothing keeps the restored checkpoint from being pruned"
+            warnings.warn(message, RuntimeWarning, stacklevel=2)
+        elif not isinstance(error, PermissionError) and error.errno != errno.EROFS:
+            raise
+        return False
+    return True
+
+
+def open_checkpoint(session: Session, store: BlockStore, number: int | None, owner: str | None) -> Manifest:
+    """Without owner, the hold ends as in plan_hold_release. Otherwise release_owned_holds ends it."""
+    if owner is not None and not re.fullmatch(r"[\w-]+", owner):
+        raise ValueError(f"owner={owner!r} may contain only letters, digits, hyphens and underscores")
+    while True:
+        selected_number = select_number(store, read_catalog(store), number)
+        is_held = _create_hold(
+            store, key := f"{HOLD_PREFIX}/{selected_number}-{owner or secrets.token_hex(8)}"
+        )
+        manifest = None
+        try:
+            if selected_number in read_catalog(store).checkpoint_numbers:
+                manifest = read_manifest(store, selected_number)
+                break
+        finally:
+            if manifest is None and is_held and owner is None:
+                store.delete_objects([key])
+    if is_held and owner is None:
+        table_ids = [entry.table_id.encode() for entry in manifest.arrays.values() if entry.table_length]
+        _session_holds.setdefault(session, []).append(_Hold(store, key, table_ids))
+    return manifest
+
+
+def release_owned_holds(store: BlockStore, owner: str, kept_number: int | None = None) -> None:
+    holds = list_holds(store).items()
+    store.delete_objects(
+        [key for key, number in holds if key == f"{HOLD_PREFIX}/{number}-{owner}" and number != kept_number]
+    )
+
+
+def plan_hold_release(session: Session, keeps_arrays: bool, ends_cluster: bool) -> Callable[[], None]:
+    """Return a function to call once session has closed. It ends the holds that no remaining array needs."""
+    holds = _session_holds.pop(session, [])
+    if holds and not ends_cluster:
+        if keeps_arrays or session.channel.snapshot.is_active or not session.is_usable:
+            holds = []
+        values = [register.value for register in list(session.registers.published.values()) if register.value]
+        leaves = [leaf for value in values for leaf in iterate_leaves(value.expression)]
+        payloads = b"".join([leaf.source.data for leaf in leaves if type(leaf) is Source])
+        holds = [hold for hold in holds if not any(table_id in payloads for table_id in hold.table_ids)]
+
+    def release_holds() -> None:
+        for hold in holds:
+            with suppress(OSError):  # A remaining hold only takes space.
+                hold.store.delete_objects([hold.key])
+
+    return release_holds
+
+
+def open_array(session: Session, store: BlockStore, entry: ArrayEntry, tiles: Grid) -> Array:
+    layout, payload = entry.layout, store.pack_payload(CheckpointSource(store, entry))
+    source = Source(layout.shape, layout.dtype_code, payload, layout.boxes, is_verified=True)
+    with session.begin_launch("restore") as launch:
+        return create_array(launch, source, tiles)
+
+
+def find_restored_entry(array: Array) -> ArrayEntry | None:
+    """Return the entry that array was restored from, if it is still that whole array."""
+    expression = array.get_expression()
+    if type(expression) is not Source or CheckpointSource.__name__.encode() not in expression.source.data:
+        return None
+    source = expression.source.load()
+    is_whole = type(source) is CheckpointSource and source.entry.layout.dtype == expression.dtype
+    return source.entry if is_whole else None

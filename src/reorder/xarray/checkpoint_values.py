@@ -1,0 +1,331 @@
+"""Converts the values of a checkpoint to JSON and back, without pickles. Reading one runs no stored code.
+
+A JSON list is a tag and its arguments. Arrays are referred to by key.
+"""
+
+import base64
+import datetime
+import json
+import math
+from collections.abc import Callable
+from decimal import Decimal
+from pathlib import Path, PurePath
+from typing import Any
+from zoneinfo import ZoneInfo
+
+import cftime
+import numcodecs
+import numpy as np
+import pandas as pd  # type: ignore[import-untyped]
+import xarray as xr
+from numpy.typing import NDArray
+from zarr.abc.codec import BaseCodec
+from zarr.registry import get_codec_class
+
+from reorder.array.core.array import Array
+from reorder.array.core.creation import asarray
+from reorder.protocol.grid import Grid, decode_chunks
+from reorder.protocol.version import decode_dtype, encode_dtype
+from reorder.xarray.publishing import prepare_object
+from reorder.xarray.stored_objects import create_data_array, create_dataset, create_tree, reduce_object
+
+MAX_INLINE_BYTES = 4096
+"""A larger NumPy array has objects, so that an unchanged one is not written again."""
+
+_CFTIME_FIELDS = ("year", "month", "day", "hour", "minute", "second", "microsecond")
+_BUILTIN_TYPES = {kind.__name__: kind for kind in (bool, bytes, complex, float, int, object, str)}
+_XARRAY_TAGS: dict[Any, str] = {
+    create_data_array: "DataArray",
+    create_dataset: "Dataset",
+    create_tree: "DataTree",
+}
+
+
+def _get_time_zone(value: Any) -> Any:
+    """Return the name of the zone of a time or an index, its fixed offset, or None."""
+    if (zone := value.tzinfo) is None:
+        return None
+    return getattr(zone, "key", None) or getattr(zone, "zone", None) or zone.utcoffset(None)
+
+
+def _make_time_zone(zone: Any) -> datetime.tzinfo | None:
+    return None if zone is None else ZoneInfo(zone) if isinstance(zone, str) else datetime.timezone(zone)
+
+
+def _localize_times(times: Any, zone: Any) -> Any:
+    return times if zone is None else times.tz_localize("UTC").tz_convert(_make_time_zone(zone))
+
+
+def _make_object_array(shape: tuple[int, ...], items: list[Any]) -> NDArray[Any]:
+    return np.fromiter(items, object, len(items)).reshape(shape)
+
+
+def _make_dtype(code: str, metadata: Any) -> np.dtype[Any]:
+    return np.dtype(decode_dtype(code), metadata=metadata) if metadata else decode_dtype(code)
+
+
+def _make_pandas_index(values: Any, name: Any, frequency: str | None) -> Any:
+    index = pd.Index(values, values.dtype, name=name, tupleize_cols=False)
+    return index if frequency is None else type(index)(index, freq=frequency)
+
+
+def _make_multi_index(levels: Any, codes: Any, names: Any, name: Any) -> Any:
+    index = pd.MultiIndex(levels, codes, names=names)
+    index.name = name
+    return index
+
+
+def _make_cftimes(type_name: str, calendar: str, has_year_zero: bool, fields: NDArray[Any]) -> NDArray[Any]:
+    """xarray compares the types of times. The last axis of fields has _CFTIME_FIELDS."""
+    time_types: list[Any] = [cftime.datetime, *cftime.datetime.__subclasses__()]
+    time_type = {kind.__name__: kind for kind in time_types}[type_name]
+    options = {"has_year_zero": has_year_zero, **({"calendar": calendar} if type_name == "datetime" else {})}
+    times = [time_type(*row, **options) for row in fields.reshape(-1, len(_CFTIME_FIELDS)).tolist()]
+    return _make_object_array(fields.shape[:-1], times)
+
+
+_CONSTRUCTORS: dict[str, Callable[..., Any]] = {
+    "list": lambda *items: list(items),
+    "tuple": lambda *items: items,
+    "set": lambda *items: set(items),
+    "frozenset": lambda *items: frozenset(items),
+    "float": float,
+    "complex": complex,
+    "bytes": base64.b64decode,
+    "decimal": Decimal,
+    "path": Path,
+    "range": range,
+    "slice": slice,
+    "type": lambda name: _BUILTIN_TYPES.get(name) or np.dtype(name).type,
+    "date": datetime.date.fromisoformat,
+    "time": datetime.time.fromisoformat,
+    "datetime": lambda text, fold, zone: datetime.datetime.fromisoformat(text).replace(
+        fold=fold, tzinfo=_make_time_zone(zone)
+    ),
+    "timedelta": datetime.timedelta,
+    "dtype": _make_dtype,
+    "scalar": lambda values: values[()],
+    "inline_array": lambda code, shape, data: np.ndarray(shape, decode_dtype(code), bytearray(data)),
+    "masked_array": lambda data, mask, fill_value: np.ma.MaskedArray(data, mask, fill_value=fill_value),
+    "string_array": lambda values: values.astype("T"),
+    "distributed_objects": lambda values, chunks: asarray(values, chunks=chunks),
+    "cftime": lambda name, calendar, has_year_zero, *fields: _make_cftimes(
+        name, calendar, has_year_zero, np.array(fields)
+    )[()],
+    "cftime_array": _make_cftimes,
+    "NA": lambda: pd.NA,
+    "NaT": lambda: pd.NaT,
+    "Timestamp": lambda time, zone: _localize_times(pd.Timestamp(time), zone),
+    "Timedelta": pd.Timedelta,
+    "Interval": pd.Interval,
+    "Period": lambda ordinal, frequency: pd.Period(ordinal=ordinal, freq=frequency),
+    "Index": _make_pandas_index,
+    "RangeIndex": lambda values, name: pd.RangeIndex.from_range(values, name),
+    "CFTimeIndex": xr.CFTimeIndex,
+    "MultiIndex": _make_multi_index,
+    "Categorical": pd.Categorical.from_codes,
+    "IntervalArray": pd.arrays.IntervalArray.from_arrays,
+    "PeriodArray": lambda ordinals, name: pd.arrays.PeriodArray(ordinals, pd.api.types.pandas_dtype(name)),
+    "DatetimeArray": lambda times, zone: _localize_times(pd.DatetimeIndex(times), zone).array,
+    "ExtensionArray": lambda values, dtype: pd.array(values, dtype),
+    "CategoricalDtype": pd.CategoricalDtype,
+    "StringDtype": lambda na_value: pd.StringDtype(na_value=na_value),
+    "ExtensionDtype": pd.api.types.pandas_dtype,
+    "numcodecs": numcodecs.get_codec,
+    "zarr_codec": lambda document: get_codec_class(document["name"]).from_dict(document),
+    **{tag: function for function, tag in _XARRAY_TAGS.items()},
+}
+
+
+def _get_calendar(time: Any) -> tuple[Any, ...] | None:
+    is_cftime = isinstance(time, cftime.datetime) and type(time).__module__.startswith("cftime")
+    return (type(time).__name__, time.calendar, time.has_year_zero) if is_cftime else None
+
+
+def _get_cftime_fields(time: Any) -> list[int]:
+    return [getattr(time, name) for name in _CFTIME_FIELDS]
+
+
+def _describe_standard_value(value: Any) -> tuple[Any, ...] | None:
+    """Return the tag of value and the arguments of its constructor. So do the next functions."""
+    kind = type(value)
+    if kind in (list, tuple, set, frozenset):
+        return kind.__name__, *value
+    if kind is float:
+        return "float", repr(value)
+    if kind is complex:
+        return "complex", value.real, value.imag
+    if kind is bytes:
+        return "bytes", base64.b64encode(value).decode()
+    if kind in (range, slice):
+        return kind.__name__, value.start, value.stop, value.step
+    if kind in (datetime.date, datetime.time):
+        return kind.__name__, value.isoformat()
+    if kind is datetime.datetime:
+        return "datetime", value.replace(tzinfo=None).isoformat(), value.fold, _get_time_zone(value)
+    if kind is datetime.timedelta:
+        return "timedelta", value.days, value.seconds, value.microseconds
+    if kind is Decimal or isinstance(value, PurePath):
+        return "decimal" if kind is Decimal else "path", str(value)
+    if kind is type and (value in _BUILTIN_TYPES.values() or value in np.sctypeDict.values()):
+        return "type", value.__name__ if value in _BUILTIN_TYPES.values() else np.dtype(value).str
+    if calendar := _get_calendar(value):
+        return "cftime", *calendar, *_get_cftime_fields(value)
+    if isinstance(value, BaseCodec):
+        return "zarr_codec", value.to_dict()
+    return ("numcodecs", value.get_config()) if isinstance(value, numcodecs.abc.Codec) else None
+
+
+def _describe_numpy_value(value: Any) -> tuple[Any, ...] | None:
+    if isinstance(value, np.dtype):
+        return "dtype", encode_dtype(value), value.metadata and dict(value.metadata)
+    if isinstance(value, np.generic):
+        return "scalar", np.asarray(value)
+    if isinstance(value, np.ma.MaskedArray):
+        return "masked_array", np.asarray(value.data), np.ma.getmaskarray(value), value.fill_value
+    if type(value) is not np.ndarray:
+        return None
+    if value.dtype.kind == "T" and encode_dtype(value.dtype):
+        return "string_array", value.astype(object)
+    calendars = set(map(_get_calendar, value.flat)) if value.dtype == object else set()
+    if len(calendars) != 1 or (calendar := calendars.pop()) is None:
+        return None
+    return (
+        "cftime_array",
+        *calendar,
+        np.reshape(list(map(_get_cftime_fields, value.flat)), (*value.shape, -1)),
+    )
+
+
+def _describe_pandas_value(value: Any) -> tuple[Any, ...] | None:
+    if value is pd.NA or value is pd.NaT:
+        return ("NA" if value is pd.NA else "NaT",)
+    if isinstance(value, pd.Timestamp):
+        return "Timestamp", value.asm8, _get_time_zone(value)
+    if isinstance(value, pd.Timedelta):
+        return "Timedelta", value.asm8
+    if isinstance(value, pd.Interval):
+        return "Interval", value.left, value.right, value.closed
+    if isinstance(value, pd.Period):
+        return "Period", value.ordinal, value.freqstr
+    if isinstance(value, pd.Index):
+        return _describe_pandas_index(value)
+    if isinstance(value, pd.api.extensions.ExtensionArray):
+        return _describe_extension_array(value)
+    if isinstance(value, pd.CategoricalDtype):
+        return "CategoricalDtype", value.categories, value.ordered
+    if isinstance(value, pd.StringDtype):
+        return "StringDtype", value.na_value
+    return ("ExtensionDtype", str(value)) if isinstance(value, pd.api.extensions.ExtensionDtype) else None
+
+
+def _describe_pandas_index(index: Any) -> tuple[Any, ...]:
+    if isinstance(index, pd.MultiIndex):
+        codes = list(map(np.asarray, index.codes))
+        return "MultiIndex", list(index.levels), codes, list(index.names), index.name
+    if isinstance(index, pd.RangeIndex):
+        return "RangeIndex", range(index.start, index.stop, index.step), index.name
+    if isinstance(index, xr.CFTimeIndex):
+        return "CFTimeIndex", np.asarray(index), index.name
+    has_frequency = isinstance(index, pd.DatetimeIndex | pd.TimedeltaIndex) and index.freq is not None
+    # The name of an offset with holidays does not describe it.
+    is_named = has_frequency and not getattr(index.freq, "holidays", ()) and index.freqstr[0] not in "<C"
+    values = np.asarray(index) if isinstance(index.dtype, np.dtype) else index.array
+    return "Index", values, index.name, index.freqstr if is_named else None
+
+
+def _describe_extension_array(values: Any) -> tuple[Any, ...]:
+    if isinstance(values, pd.Categorical):
+        return "Categorical", values.codes, values.categories, values.ordered
+    if isinstance(values, pd.arrays.IntervalArray):
+        return "IntervalArray", values.left, values.right, values.closed
+    if isinstance(values, pd.arrays.PeriodArray):
+        return "PeriodArray", values.asi8, str(values.dtype)
+    if isinstance(values, pd.arrays.DatetimeArray):
+        return "DatetimeArray", values.asi8.view(f"M8[{values.unit}]"), _get_time_zone(values)
+    if isinstance(values, pd.arrays.NumpyExtensionArray) and not isinstance(values.dtype, pd.StringDtype):
+        return "ExtensionArray", np.asarray(values), values.dtype.numpy_dtype
+    return "ExtensionArray", np.asarray(values.astype(object)), values.dtype
+
+
+class ValueEncoder:
+    def __init__(self) -> None:
+        self.arrays: dict[str, Array | NDArray[Any]] = {}
+        """By a key that the same place in the same object has in the next checkpoint too."""
+        self._keys: dict[int, str] = {}
+        self._path_counts: dict[str, int] = {}
+
+    def encode_value(self, value: Any, path: str) -> Any:
+        if (
+            value is None
+            or type(value) in (bool, int, str)
+            or (type(value) is float and math.isfinite(value))
+        ):
+            return value
+        if isinstance(value, dict):
+            items = [(key, item, f"{path}/{key}") for key, item in value.items()]
+            return ["dict", *[self.encode_value(part, path) for *pair, path in items for part in pair]]
+        if isinstance(value, Array) and not value.dtype.hasobject:
+            return ["array", self._add_array(value, path), value.tiles]
+        if description := self._describe_value(value, path):
+            return [description[0], *[self.encode_value(item, path) for item in description[1:]]]
+        if type(value) is np.ndarray and value.dtype == object:
+            text = json.dumps([self.encode_value(item, path) for item in value.flat], separators=(",", ":"))
+            return [
+                "object_array",
+                value.shape,
+                self.encode_value(np.frombuffer(text.encode(), np.uint8), path),
+            ]
+        if type(value) is np.ndarray and not value.dtype.hasobject:
+            return ["numpy_array", self._add_array(value, path)]
+        raise TypeError(
+            f"{path!r} holds a {type(value).__module__}.{type(value).__qualname__}, which a checkpoint "
+            "cannot store without a pickle; remove it, or convert it to numbers, strings or arrays"
+        )
+
+    def _describe_value(self, value: Any, path: str) -> tuple[Any, ...] | None:
+        if isinstance(value, xr.DataArray | xr.Dataset | xr.DataTree):
+            if (reduced := reduce_object(prepare_object(value))) is NotImplemented:
+                raise TypeError(
+                    f"{path!r} is a subclass or has an index that is not one of pandas, which a checkpoint "
+                    "cannot store without a pickle; call drop_indexes, and set the index after restore"
+                )
+            return _XARRAY_TAGS[reduced[0]], *reduced[1]
+        if isinstance(value, Array):
+            return "distributed_objects", value.compute(), tuple(map(decode_chunks, value.tiles))
+        if type(value) is np.ndarray and not value.dtype.hasobject and value.nbytes <= MAX_INLINE_BYTES:
+            return "inline_array", encode_dtype(value.dtype), value.shape, value.tobytes()
+        return (
+            _describe_standard_value(value) or _describe_numpy_value(value) or _describe_pandas_value(value)
+        )
+
+    def _add_array(self, array: Array | NDArray[Any], path: str) -> str:
+        if id(array) not in self._keys:
+            key = path
+            while key in self.arrays:
+                self._path_counts[path] = count = self._path_counts.get(path, 0) + 1
+                key = f"{path}#{count}"
+            self._keys[id(array)], self.arrays[key] = key, array
+        return self._keys[id(array)]
+
+
+def decode_value(document: Any, open_array: Callable[[str, Grid | None], Any]) -> Any:
+    """open_array returns an Array with the given tiles, or a NumPy array for None."""
+    if not isinstance(document, list):
+        return document
+    tag, *arguments = document
+    if tag == "array":
+        return open_array(arguments[0], tuple(tuple(map(tuple, chunks)) for chunks in arguments[1]))
+    if tag == "numpy_array":
+        return open_array(arguments[0], None)
+    if tag == "object_array":
+        items = json.loads(decode_value(arguments[1], open_array).tobytes())
+        return _make_object_array(arguments[0], [decode_value(item, open_array) for item in items])
+    values = [decode_value(item, open_array) for item in arguments]
+    if tag == "dict":
+        return dict(zip(values[::2], values[1::2], strict=True))
+    if tag not in _CONSTRUCTORS:
+        raise ValueError(
+            f"the checkpoint has a value with tag={tag!r}, which needs a later release of reorder"
+        )
+    return _CONSTRUCTORS[tag](*values)

@@ -1,0 +1,84 @@
+"""Writes named arrays and xarray objects as a checkpoint, and restores them."""
+
+import os
+from collections.abc import Mapping
+from typing import Any
+
+from reorder.array.core.array import Array
+from reorder.driver.frontend.session import Session, get_session
+from reorder.files.checkpoints.arrays import CheckpointSource
+from reorder.files.checkpoints.catalog import CheckpointRecord, Manifest, describe_checkpoint
+from reorder.files.checkpoints.restoring import open_array, open_checkpoint, release_owned_holds
+from reorder.files.checkpoints.writing import write_arrays
+from reorder.files.object_store.block_store import open_block_store
+from reorder.files.zarr_transaction import check_writable
+from reorder.primitives.block_store import BlockStore
+from reorder.protocol.grid import Grid, get_region_slices, make_full_region
+from reorder.xarray.checkpoint_values import ValueEncoder, decode_value
+from reorder.xarray.publishing import get_published, publish_references
+
+
+def write_checkpoint(
+    session: Session,
+    url: str | os.PathLike[str],
+    values: dict[str, Any] | None,
+    is_incremental: bool,
+    storage_options: Mapping[str, Any] | None,
+) -> CheckpointRecord:
+    """See Client.checkpoint. None stands for all published names."""
+    session.check_open()
+    check_writable(url)
+    store = open_block_store(url, storage_options)
+    if values is None:
+        with session.get_lock():
+            values = {name: get_published(session, name) for name in session.get_published_names()}
+        if not values:
+            raise ValueError(
+                "values was omitted, and no name is published; pass a dict, as in {'name': array}"
+            )
+    if not isinstance(values, dict):
+        raise TypeError(f"values must be a dict, as in {{'name': array}}, not {type(values).__name__}")
+    if names := [name for name in values if not isinstance(name, str)]:
+        raise TypeError(f"each name in values must be a str, not {names[0]!r}")
+    encoder = ValueEncoder()
+    documents = {name: encoder.encode_value(value, name) for name, value in values.items()}
+    for key, array in encoder.arrays.items():
+        if isinstance(array, Array) and array.session is not session:
+            raise ValueError(f"{key!r} belongs to another client")
+    return write_arrays(session, store, documents, encoder.arrays, is_incremental)
+
+
+def _decode_values(session: Session, store: BlockStore, manifest: Manifest) -> dict[str, Any]:
+    def open_entry(key: str, tiles: Grid | None) -> Any:
+        entry = manifest.arrays[key]
+        if tiles is None:
+            return CheckpointSource(store, entry)[get_region_slices(make_full_region(entry.layout.shape))]
+        return open_array(session, store, entry, tiles)
+
+    return {name: decode_value(document, open_entry) for name, document in manifest.values.items()}
+
+
+def restore(
+    url: str | os.PathLike[str],
+    number: int | None = None,
+    *,
+    storage_options: Mapping[str, Any] | None = None,
+) -> dict[str, Any]:
+    """Return the values of the latest checkpoint at url, or of the one with number, by name.
+
+    No distributed array is read: each later launch reads and verifies the parts that it uses. Raises
+    FileNotFoundError if there is no such checkpoint.
+    """
+    session, store = get_session(), open_block_store(url, storage_options)
+    return _decode_values(session, store, open_checkpoint(session, store, number, None))
+
+
+def publish_checkpoint(session: Session, store: BlockStore, owner: str) -> CheckpointRecord:
+    """Publish each name of the latest checkpoint as a reference to it, without reading a distributed array.
+
+    The checkpoint is held for owner, whose holds of other checkpoints end.
+    """
+    manifest = open_checkpoint(session, store, None, owner)
+    publish_references(session, _decode_values(session, store, manifest))
+    release_owned_holds(store, owner, manifest.number)
+    return describe_checkpoint(manifest)
