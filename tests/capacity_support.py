@@ -26,9 +26,10 @@ def connect_with_capacity(cluster, archive_multiple, **settings):
     def compute_small_limits(*arguments):
         return compute_limits(*arguments)._replace(capacity_bytes=int(archive_multiple * VALUES.nbytes))
 
+    settings = {"min_block_elements": 1, "max_block_elements": 512, **settings}
     with (
         patch.object(machine, "compute_limits", compute_small_limits),
-        connect_to_empty_cluster(cluster, min_block_elements=1, max_block_elements=512, **settings) as client,
+        connect_to_empty_cluster(cluster, **settings) as client,
     ):
         yield client
 

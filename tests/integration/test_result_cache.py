@@ -106,12 +106,12 @@ def test_rechunk_that_is_not_stored_is_read_once(shared_cluster, tmp_path):
 def test_fault_of_a_consumer_can_be_examined_after_an_eviction(client, series):
     series[5, 9, 7] = series[0, 19, 23] = np.nan
     result = series.map_blocks(double_tile, dtype=float)
-    client.sync()
+    hit_count = get_statistic(client, "cache_hits")
     with pytest.raises(KeyError) as caught:
         result.map_blocks(check_tile, drop_axis=0, dtype=float)
     fault = ro.get_fault(caught.value)
     assert fault.tile_slices == (slice(0, 24), slice(8, 12), slice(5, 10))
-    assert (count_recomputed_tiles(client), get_statistic(client, "cache_hits")) == (0, 1)
+    assert (count_recomputed_tiles(client), get_statistic(client, "cache_hits")) == (0, hit_count + 1)
     assert_same(ro.asarray(VALUES[:18]), VALUES[:18])
     assert get_statistic(client, "bytes_cached") == 0
     assert [item.tile_slices[1:] for item in fault.find_failures()] == [

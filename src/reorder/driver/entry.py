@@ -78,10 +78,18 @@ class CachedResult(Struct, eq=False):
     nbytes: int
     owners: set[Version]
     """The expression is dead once any of these is."""
+    consumer: "CachePlan | None" = None
+    """The plan that frees the blocks while it runs. No other may read them."""
+    is_replaced: bool = False
+    """The launch of consumer has retired."""
 
     @property
     def is_on_nodes(self) -> bool:
         return all(version.id for version in self.versions)
+
+    @property
+    def is_readable(self) -> bool:
+        return self.consumer is None and self.is_on_nodes
 
 
 class CachePlan(Struct, eq=False):
@@ -96,6 +104,10 @@ class CachePlan(Struct, eq=False):
     """For the expression of each of reads, one that computes its values."""
     ordinary_ends: list[int]
     """For each of records, how many ordinary records it takes to finish the same stage of the launch."""
+    consumed: list[CachedResult] = field(default_factory=list)
+    """Those of results whose blocks it frees, so it can be dispatched only once."""
+    saved_bytes: int = 0
+    """By freeing them, at its peak."""
     ordinary_records: list[StageRecord] = field(default_factory=list)
     ordinary_load: Load = Load()
     ordinary_properties: TaskProperties = TaskProperties.NONE

@@ -202,6 +202,7 @@ class Launch:
     __slots__ = (
         "_exit_reference",
         "cache_plan",
+        "cached_rechunk",
         "cost",
         "module_name",
         "operation",
@@ -238,6 +239,8 @@ class Launch:
         """What the duration of this launch is a sample of."""
         self.cache_plan: Any = None
         """The entry.CachePlan that the session has found for it, if any."""
+        self.cached_rechunk: Expression | None = None
+        """A rechunk that only the plan with the cache computes."""
         self.writes: list[tuple[Register, Value]] = []
         self.uploads: dict[Version, NDArray[Any]] = {}
 

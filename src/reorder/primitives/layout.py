@@ -20,6 +20,7 @@ from reorder.primitives.expressions import (
     Stored,
     Strided,
     Take,
+    has_rechunk,
 )
 from reorder.primitives.regions import pair_reshape_axes
 from reorder.primitives.tiling import get_max_chunk, get_tile_elements
@@ -61,6 +62,8 @@ def find_layout(expression: Expression, min_elements: int = 0) -> Layout | None:
         if min_elements and is_small_version(expression.version, min_elements):
             return None
         return Layout(expression.version.blocks, expression.version.placement)
+    if type(expression) is Blockwise:
+        return _find_cached_layout(expression)
     if type(expression) is Overlay:
         return find_layout(expression.operands[0], min_elements)
     if type(expression) is Elementwise:
@@ -87,6 +90,14 @@ def find_layout(expression: Expression, min_elements: int = 0) -> Layout | None:
     else:
         blocks = _map_reshaped_blocks(layout.blocks, expression.shape)
     return None if blocks is None else Layout(blocks, layout.placement)
+
+
+def _find_cached_layout(node: Blockwise) -> Layout | None:
+    """A rechunk, and the results of the same shape that derive from it, are usually in the cache."""
+    if (layout := node.call.rechunk_layout) is not None:
+        return Layout(*layout)
+    child = next((item for item in node.operands if item.shape == node.shape and has_rechunk(item)), None)
+    return None if child is None else find_layout(child)
 
 
 def _map_gathered_blocks(blocks: Grid, axes: tuple[int, ...], shape: tuple[int, ...]) -> Grid | None:

@@ -26,6 +26,7 @@ from reorder.primitives.expressions import (
     get_read_grid,
     get_structure_key,
     is_formula,
+    is_rechunk,
     measure_expression,
 )
 from reorder.primitives.recomputation import is_recomputed
@@ -45,6 +46,11 @@ def belongs_to_step(node: Expression) -> bool:
     if type(node) is Concatenate:
         return len(node.operands) <= MAX_INNER_JOIN_OPERANDS
     return type(node) in _STEP_TYPES or is_formula(node)
+
+
+def is_foldable_kernel(node: Expression) -> bool:
+    """A rechunk stays an operand, where the cache can replace it."""
+    return type(node) in (Blockwise, Scan) and not is_rechunk(node)
 
 
 def should_fold(expression: Expression, can_store: bool) -> bool:
@@ -80,7 +86,7 @@ def fold_expression(expression: Expression, folding: KernelFolding = KernelFoldi
     while stack:
         if type(node := stack.pop()) is Graph:
             graphs += [node] if joins_kernels or not node.has_kernels else []
-        elif belongs_to_step(node) or (joins_kernels and type(node) in (Blockwise, Scan)):
+        elif belongs_to_step(node) or (joins_kernels and is_foldable_kernel(node)):
             stack += node.get_children()
     inner_graphs = {item for graph in set(graphs) for item in graph.operands if type(item) is Graph}
     graphs = [graph for graph in graphs if graph not in inner_graphs]
@@ -133,6 +139,7 @@ class _GraphBuilder:
             index = self._add_graph(node)
         elif (
             isinstance(node, Blockwise | Scan)
+            and is_foldable_kernel(node)
             and (joins_kernels or is_outermost)
             and node not in self.operands
         ):

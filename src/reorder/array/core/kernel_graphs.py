@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from reorder.array.core.graphs import KernelFolding, belongs_to_step, fold_expression
+from reorder.array.core.graphs import KernelFolding, belongs_to_step, fold_expression, is_foldable_kernel
 from reorder.array.core.streaming import get_state_limit
 from reorder.primitives.expressions import Blockwise, Expression, Graph, Scan
 from reorder.primitives.expressions.graph_evaluation import plan_demands
@@ -63,7 +63,7 @@ def _count_kernels(expression: Expression) -> _KernelCount:
     kernels, graphs, max_depth, stack = [], [], 0, [(expression, 0)]
     while stack:
         node, depth = stack.pop()
-        if is_kernel := type(node) in (Blockwise, Scan):
+        if is_kernel := is_foldable_kernel(node):
             kernels.append(node)
             max_depth = max(max_depth, depth + 1)
         elif type(node) is Graph and node.has_kernels:

@@ -11,9 +11,10 @@ from reorder.array.core.lazy_results import make_blockwise
 from reorder.array.core.lowering import pack_kernel
 from reorder.array.core.redistribution import get_policy
 from reorder.driver.call_site import capture_caller_state
+from reorder.driver.frontend.result_cache import WORKING_SET_FACTOR
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch, OutputSpec
-from reorder.primitives.expressions import Blockwise, has_source
+from reorder.primitives.expressions import Blockwise, has_rechunk, has_source
 from reorder.primitives.payload import Payload
 from reorder.primitives.recomputation import (
     DIGEST_DTYPE,
@@ -49,7 +50,10 @@ def choose_retention(
 ) -> Retention:
     """Decide for results of nbytes. This may wait until earlier launches have freed their storage."""
     session = cast(Session, launch.session)
-    if nbytes <= MAX_STORED_FRACTION * session.get_free_bytes():
+    # A loop of larger results would commit each one, and so copy it, in order to free the one before.
+    reads_rechunk = any(has_rechunk(item.expression) for item in operands)
+    max_fraction = 1 / WORKING_SET_FACTOR if reads_rechunk else MAX_STORED_FRACTION
+    if nbytes <= max_fraction * session.get_free_bytes():
         return Retention.VALUES
     if nbytes < MIN_RESULT_DIGESTS * DIGEST_DTYPE.itemsize * count_tiles(tiles):
         return Retention.VALUES
@@ -59,7 +63,7 @@ def choose_retention(
         launch.refusal_reason = f"The function {cause}, so {UNREPEATABLE_ADVICE}"
         return Retention.VALUES
     # An expression would keep stored operands alive, which x = f(x) frees.
-    fraction = MAX_STORED_FRACTION if any(has_source(item.expression) for item in operands) else 1
+    fraction = max_fraction if any(has_source(item.expression) for item in operands) else 1
     if not session.forwarder.awaits_consumer and session.admission.reclaim_storage(int(nbytes / fraction)):
         return Retention.VALUES
     if nbytes > session.get_free_bytes():

@@ -18,7 +18,7 @@ def should_prefer_scratch(launch: Launch, nbytes: int) -> bool:
     session = _get_session(launch)
     if not session.scratch.is_enabled or get_policy(launch).can_store(nbytes):
         return False
-    return nbytes > 0.98 * 2 * session.get_free_bytes()
+    return not session.result_cache.can_hold(nbytes)
 
 
 def can_retry_in_scratch(launch: Launch) -> bool:

@@ -21,6 +21,7 @@ from reorder.primitives.expressions import (
     Stored,
     collect_reads,
     get_read_grid,
+    has_rechunk,
     has_source,
     is_scanned_backward,
     iterate_leaves,
@@ -155,6 +156,8 @@ def plan_streaming_loop(
     if (shared := SharedReads(loop, operands, is_streaming=True)).nodes:
         if shared.exchange_keys:  # Any part of a tile needs a whole exchange, so a longer block may not fit.
             return plan_tile_loop(tiles, cluster.shard_count)
+        if _can_keep_cached_blocks(loop, operands, reduced_axes, state_bytes):
+            return loop
         return _plan_buffered_loop(launch, loop, reduced_axes, shared.count_bytes(get_loop_box(loop)))
     if loop.placement.block_count <= cluster.executor_count:
         return _rotate_by_source(cluster, loop, operands)
@@ -181,6 +184,19 @@ def plan_streaming_loop(
         if _count_stored_bytes(candidate, operands) <= read_limit:
             return candidate
         split_count *= 2
+
+
+def _can_keep_cached_blocks(
+    loop: Loop, operands: Sequence[Operand], reduced_axes: Collection[int], state_bytes: int
+) -> bool:
+    """Return whether loop, which has the blocks of a cached rechunk if it reads one, leaves few states."""
+    shape, counts = get_grid_shape(loop.tiles), get_chunk_counts(loop.blocks)
+    split_count, lane_length = (prod(values[axis] for axis in reduced_axes) for values in (counts, shape))
+    return any(
+        has_rechunk(expression)
+        and (split_count - 1) * state_bytes <= MAX_STATE_FRACTION * lane_length * expression.dtype.itemsize
+        for expression in (operand.expression for operand in operands)
+    )
 
 
 def _plan_buffered_loop(launch: Launch, loop: Loop, reduced_axes: Collection[int], shared_bytes: int) -> Loop:

@@ -42,6 +42,7 @@ from reorder.primitives.expressions import (
     get_read_grid,
     get_versions,
     has_source,
+    is_rechunk,
     iterate_nodes,
 )
 from reorder.primitives.layout import find_layout
@@ -314,7 +315,7 @@ def _select_points(
         return (*rest[:point_axis], replacement, *rest[point_axis:])
 
     shape = replace_axes(array.shape, point_count)
-    if 0 not in shape and any(map(is_recomputed, iterate_nodes(source))):
+    if 0 not in shape and any(is_recomputed(node) or is_rechunk(node) for node in iterate_nodes(source)):
         return _select_recomputed_points(launch, source, axes, points)
     if 0 in shape or array.dtype.hasobject or has_source(source) or not is_split(array, axes):
         return gather_expression_points(source, tuple(axes), points)

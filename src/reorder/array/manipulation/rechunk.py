@@ -3,6 +3,7 @@
 from typing import Any
 
 from reorder.array.core.array import Array
+from reorder.array.core.cached_rechunks import cache_rechunk
 from reorder.array.core.chunking import normalize_chunks
 from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import copy_expression, create_array, evaluate_array
@@ -32,12 +33,13 @@ def rechunk(
             # If a copy does not fit, tasks read the new tiles from the old blocks.
             if not has_source(expression) and policy.can_store(array.nbytes):
                 return create_array(launch, redistribute(launch, expression, tiles), tiles)
-            if (
-                has_source(expression)
-                and policy.can_keep(expression)
-                and policy.is_amplified(expression, plan_blocks(launch, expression, tiles)[1])
+            if has_source(expression) and policy.is_amplified(
+                expression, plan_blocks(launch, expression, tiles)[1]
             ):
-                return evaluate_array(launch, expression, tiles)
+                if policy.can_keep(expression):
+                    return evaluate_array(launch, expression, tiles)
+                if (cached := cache_rechunk(launch, expression, tiles)) is not None:
+                    return cached
             if (exported := export_rechunk(launch, expression, tiles)) is not None:
                 return create_array(launch, exported, tiles)
         result = copy_expression(launch, expression, tiles)

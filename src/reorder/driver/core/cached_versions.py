@@ -39,11 +39,16 @@ class CachedVersions:
         max_bytes = limits.replica_count * (limits.capacity_bytes - stored_bytes)
         if plan := entry.cache_plan:
             # A replay may have to reproduce the digest of the ordinary plan.
-            is_usable = entry.retired_digest is None and all(result.is_on_nodes for result in plan.reads)
-            needed_bytes = factor * plan.load.nbytes + _sum_bytes(plan.results)
+            is_usable = entry.retired_digest is None and not (plan.consumed and entry.dispatch_time)
+            is_usable &= all(result.is_on_nodes and result.consumer in (None, plan) for result in plan.reads)
+            needed_bytes = factor * plan.load.nbytes + _sum_bytes(plan.results) - plan.saved_bytes
             is_usable &= window.dispatcher.can_replicate  # Otherwise its results could not be observed.
             self._select_plan(entry, plan if is_usable and needed_bytes <= max_bytes else None)
-        own = entry.cache_plan.results if entry.cache_plan else []
+        own = []
+        if plan := entry.cache_plan:
+            if plan.consumed and any(item.cache_plan for item in window.running):
+                return False
+            own, max_bytes = plan.results, max_bytes + plan.saved_bytes
         max_bytes -= factor * (window.dispatched_bytes + entry.load.nbytes)
         if _sum_bytes({*self._results, *own}) > max_bytes:
             older = (*window.complete, *window.running)
@@ -61,7 +66,18 @@ class CachedVersions:
         for result in own:
             self._results.pop(result, None)
             self._results[result] = None
+        for result in plan.consumed if plan else ():
+            result.consumer = plan
         return True
+
+    def end_entry(self, entry: Entry, is_retired: bool = False) -> None:
+        """Free what remains of the inputs that entry has consumed. It will not run with its plan again."""
+        for result in entry.cache_plan.consumed if entry.cache_plan else ():
+            if result.consumer is entry.cache_plan:
+                result.is_replaced = is_retired
+                if entry.dispatch_time:
+                    self._free_result(result)
+                result.consumer = None
 
     def _select_plan(self, entry: Entry, plan: CachePlan | None) -> None:
         """Give entry the records of plan. With None, it has its ordinary plan from now on."""
@@ -75,6 +91,7 @@ class CachedVersions:
             entry.properties |= TaskProperties.IRREPRODUCIBLE
             self._statistics["cache_hits"] += len(plan.reads)
         elif plan is None and uses_cache:
+            self.end_entry(entry)
             entry.records, entry.load = entry.cache_plan.ordinary_records, entry.cache_plan.ordinary_load
             entry.properties = entry.cache_plan.ordinary_properties
             for version in entry.get_kept_versions():
@@ -102,7 +119,7 @@ class CachedVersions:
             self._free_result(result)
 
     def _free_result(self, result: CachedResult) -> None:
-        del self._results[result]
+        self._results.pop(result, None)
         for version in result.versions:
             self._versions.free_version(version)
 

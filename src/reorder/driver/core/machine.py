@@ -395,6 +395,7 @@ class DriverCore:
     def _retire_entry(self, entry: Entry) -> None:
         self.on_event(entry)
         entry.state = EntryState.RETIRED
+        self.cached_versions.end_entry(entry, is_retired=True)
         self.committer.retire_entry(entry, self._now)
         self.observations.retire_entry(entry)
         self.retired_load = max(self.retired_load, entry.end_load)
@@ -591,6 +592,7 @@ class DriverCore:
     def _record_squash(self, entry: Entry) -> None:
         self.on_event(entry)
         self.effect_barrier.handle_squash(entry)
+        self.cached_versions.end_entry(entry)
         self.statistics["launches_squashed" if entry.origin else "predictions_squashed"] += (
             entry.load.launches
         )

@@ -6,6 +6,7 @@ See journal/decisions/result-cache.md.
 
 from bisect import bisect_right
 from collections.abc import Callable, Hashable, Iterator, Sequence
+from itertools import pairwise
 from math import prod
 from typing import NamedTuple
 
@@ -14,20 +15,26 @@ from msgspec.structs import replace
 from reorder.driver.core.cached_versions import WORKING_BYTES_FACTOR
 from reorder.driver.entry import CachedResult
 from reorder.driver.frontend.passes import PassPlanner, count_shared_bytes, find_shared_reads
+from reorder.driver.frontend.progressive_release import ReleasePlan, ReplacementHistory, plan_release
+from reorder.driver.frontend.rechunk_planning import get_slab_axis, plan_slab_stage, split_rechunk
 from reorder.driver.launch import Launch
 from reorder.primitives.buffers import make_region_view, plan_buffer_loop
+from reorder.primitives.coverage import make_axis_bounds
 from reorder.primitives.expressions import (
     Blockwise,
     Concatenate,
     Expression,
     Source,
     Stored,
+    Take,
     get_nbytes,
     get_read_grid,
     get_structure_key,
     get_versions,
+    has_rechunk,
     has_source,
     is_kernel,
+    is_rechunk,
     iterate_nodes,
 )
 from reorder.primitives.planning import get_output_blocks
@@ -39,7 +46,15 @@ from reorder.primitives.recomputation import (
 )
 from reorder.primitives.shared_reads import get_loop_box
 from reorder.primitives.stage import Axes, Loop, Operand, Output, Stage, make_identity_axes
-from reorder.protocol.grid import encode_chunks, get_bounds, get_region_shape, make_full_region, replace_range
+from reorder.protocol.cluster import View
+from reorder.protocol.grid import (
+    encode_chunks,
+    get_bounds,
+    get_region_shape,
+    is_empty_region,
+    make_full_region,
+    replace_range,
+)
 from reorder.protocol.identifiers import VersionSerial
 from reorder.protocol.version import Version, encode_dtype
 
@@ -48,6 +63,9 @@ MIN_CACHED_FRACTION = 1 / 3
 
 MIN_BUFFER_FRACTION = 1 / 3
 """Of the ordinary buffers. A whole cached result leaves this much, and so at most triples the passes."""
+
+MIN_REFILL_FRACTION = 1 / 4
+"""A stage that reads this much of a rechunk that is not cached usually decodes most of its file."""
 
 _NO_RESULT = CachedResult([], 0, set())
 
@@ -108,7 +126,11 @@ class CachePlanner:
         items: dict[Hashable, CacheItem],
         budget: StorageBudget,
         allocate_serial: Callable[[], VersionSerial],
+        view: View | None,
+        history: ReplacementHistory,
     ) -> None:
+        self._view = view
+        self._history = history
         self._launch = launch
         self._items = dict(items)
         self._budget = budget
@@ -117,17 +139,27 @@ class CachePlanner:
         """Of the nodes some of whose descendants have been replaced."""
         self.reads: list[CacheItem] = []
         self.fills: list[CacheItem] = []
+        self.consumed: list[CacheItem] = []
+        """Those of reads and fills whose storage a later fill takes over."""
+        self._slab_bytes = 0
+        """Of the largest buffer of a rechunk."""
+        self.saved_bytes = 0
+        self._release: tuple[Version, ReleasePlan] | None = None
+        """With the first output of the stage that reads consumed."""
         self.stage_indices: list[int] = []
         """For each stage of the result, the index of the stage of the unplanned launch that it serves."""
 
     def _get_free_bytes(self) -> int:
-        return self._budget.cache_bytes - sum(item.result.nbytes for item in (*self.reads, *self.fills))
+        used_bytes = sum(item.result.nbytes for item in (*self.reads, *self.fills)) - self.saved_bytes
+        return self._budget.cache_bytes - used_bytes
 
     def rewrite_launch(self) -> bool:
         """Return whether the launch uses the cache, and still writes the same versions."""
         launch, indices = self._launch, list[int]()
         stages, reported, writes = launch.stages, launch.reported_operands, launch.writes
         launch.stages, launch.reported_operands = [], {}
+        if (rechunk := launch.cached_rechunk) is not None and get_cache_key(rechunk) not in self._items:
+            self._fill_rechunk(rechunk)
         for index, stage in enumerate(stages):
             self._add_stage(stage, reported.get(index))
             indices += [index] * (len(launch.stages) - len(indices))
@@ -135,6 +167,10 @@ class CachePlanner:
             return False
         cached_versions = {version for item in self.fills for version in item.result.versions}
         buffer_bytes = min(self._budget.buffer_bytes, self._get_free_bytes() // WORKING_BYTES_FACTOR)
+        if self._slab_bytes and self.consumed:  # The buffers of the slabs are gone before the result grows.
+            growth_bytes = self.fills[-1].result.nbytes - self.saved_bytes
+            self.saved_bytes += max(0, min(growth_bytes, WORKING_BYTES_FACTOR * self._slab_bytes))
+            buffer_bytes = max(buffer_bytes, self._slab_bytes)
         if buffer_bytes < int(MIN_BUFFER_FRACTION * self._count_buffer_bytes(launch.stages)) - 1:
             return False
         planner = PassPlanner(launch, buffer_bytes, self._allocate_serial, cached_versions)
@@ -143,17 +179,45 @@ class CachePlanner:
         self.fills = [item._replace(values=planner.replace_joined(item.values)) for item in self.fills]
         for item in self.fills:
             item.result.versions = get_versions(item.values)
-        return launch.writes is writes
+        return launch.writes is writes and self._insert_release_stages()
+
+    def _insert_release_stages(self) -> bool:
+        """Return False if passes have divided the stage that consumes inputs, or a later one reads them."""
+        if self._release is None:
+            return True
+        launch, (marker, release) = self._launch, self._release
+        versions = {version for item in self.consumed for version in item.result.versions}
+        *others, index = [
+            index for index, stage in enumerate(launch.stages) if not versions.isdisjoint(_get_inputs(stage))
+        ]
+        if all(output.version is not marker for output in launch.stages[index].outputs):
+            return False
+        for outputs in (launch.stages[other].outputs for other in others):  # The barriers between slabs.
+            if not outputs or outputs[0].version.placement.block_count > 1 or not outputs[0].version.nbytes:
+                return False
+            for stage in release.stages:
+                stage.operands += (Operand(Stored(outputs[0].version), (None,) * len(outputs[0].axes)),)
+        count = len(release.stages)
+        launch.stages[index + 1 : index + 1] = release.stages
+        self.stage_indices[index:index] = [self.stage_indices[index]] * count
+        launch.reported_operands = {
+            key + count * (key > index): operands for key, operands in launch.reported_operands.items()
+        }
+        return True
 
     def _count_buffer_bytes(self, stages: Sequence[Stage]) -> int:
         return min(self._budget.buffer_bytes, max(count_shared_bytes([stage]) for stage in stages))
 
     def _add_stage(self, original: Stage, reported: tuple[Operand, ...] | None) -> None:
         stage = self._read_cache(original)
+        # A writer is usually the last consumer.
+        can_fill = not self._launch.properties.stages_files
+        for node in self._find_rechunks(stage) if can_fill else ():
+            if item := self._fill_rechunk(node):
+                stage = self._substitute_item(stage, item)
         if stage.digested:
             stage = self._add_value_outputs(stage)
-        # A writer is usually the last consumer.
-        if not self._launch.properties.stages_files:
+        if can_fill:
             for node in self._find_candidates(stage):
                 stage = self._fill_cache(stage, node)
         self._append_stage(stage, reported or original.operands)
@@ -192,10 +256,75 @@ class CachePlanner:
             return item.values
         children = tuple([self._replace_node(child, find_item) for child in node.get_children()])
         if children != node.get_children():
-            self._originals[node := node.replace_children(children)] = original
+            self._originals[node := _align_cells(node.replace_children(children))] = original
         return node if item is None else item.get_replacement(node)
 
     # Filling
+
+    def _find_rechunks(self, stage: Stage) -> list[Expression]:
+        """Return the rechunks, as before any replacement, of which stage reads a large part."""
+        box, nodes = get_loop_box(stage.loop), {}
+        stack = [(item.expression, item.get_region(stage.loop, box), True) for item in stage.operands]
+        while stack:
+            node, region, is_direct = stack.pop()
+            if is_empty_region(region) or not has_rechunk(node):
+                continue
+            if not is_rechunk(node):
+                is_direct &= get_digest_version(node) is None
+                stack += [(*item, is_direct) for item in node.get_child_regions(region)]
+            elif prod(get_region_shape(region)) >= MIN_REFILL_FRACTION * prod(node.shape):
+                key = get_cache_key(original := self._originals.get(node, node))
+                nodes[key] = original
+                if is_direct:
+                    self._history.record_use(key)
+        return [node for key, node in nodes.items() if key not in self._items and has_stable_key(node)]
+
+    def _fill_rechunk(self, node: Expression) -> CacheItem | None:
+        """Add the stages that cache node, if it fits."""
+        assert type(node) is Blockwise
+        nbytes, versions = get_nbytes(node), []
+        read_count, axis = len(self.reads), get_slab_axis(node)
+        self._read_cache(plan_slab_stage(node, make_full_region(node.shape)))
+        spare_bytes = min(self._get_free_bytes() - nbytes, WORKING_BYTES_FACTOR * self._budget.buffer_bytes)
+        if not (slabs := split_rechunk(node, spare_bytes)):
+            del self.reads[read_count:]
+            return None
+        for slab in slabs:
+            stage = plan_slab_stage(node, slab)
+            (operand,) = stage.operands
+            versions.append(self._make_version(operand.expression, stage.loop, operand.axes))
+            stage.outputs = (Output(versions[-1], operand.axes),)
+            self._append_stage(self._read_cache(stage), (operand,))
+            self._slab_bytes = max(self._slab_bytes, versions[-1].nbytes)
+        values: Expression = Stored(versions[0])
+        if len(versions) > 1:
+            lengths = encode_chunks([version.shape[axis] for version in versions])
+            values = Concatenate(node.shape, node.dtype_code, tuple(map(Stored, versions)), axis, lengths)
+        self.fills.append(item := CacheItem(node, values, CachedResult(versions, nbytes, get_owners(node))))
+        self._items[get_cache_key(node)] = item
+        return item
+
+    def _consume_inputs(self, stage: Stage, missing_bytes: float) -> bool:
+        """Let stage free its cached inputs as it proceeds, if that saves missing_bytes."""
+        inputs = _get_inputs(stage)
+        earlier_inputs = {version for item in self._launch.stages for version in _get_inputs(item)}
+        items = [
+            item
+            for item in (*self.reads, *self.fills)
+            if inputs.issuperset(item.result.versions)
+            and earlier_inputs.isdisjoint(item.result.versions)
+            and self._history.may_replace(get_cache_key(item.node))
+        ]
+        if not items or self._release or self._view is None or count_shared_bytes([stage]):
+            return False
+        release = plan_release(
+            stage, [version for item in items for version in item.result.versions], self._view
+        )
+        if release is None or release.saved_bytes < missing_bytes:
+            return False
+        self.consumed, self.saved_bytes = items, release.saved_bytes
+        self._release = stage.outputs[0].version, release
+        return True
 
     def _add_value_outputs(self, stage: Stage) -> Stage:
         """Let a stage that keeps digests also write its results, if they all fit."""
@@ -208,22 +337,29 @@ class CachePlanner:
         }
         reserved_bytes = WORKING_BYTES_FACTOR * MIN_BUFFER_FRACTION * self._count_buffer_bytes([stage])
         nbytes = sum(map(get_nbytes, nodes.values()))
-        if len(nodes) < len(stage.digested) or nbytes + reserved_bytes > self._get_free_bytes():
+        if len(nodes) < len(stage.digested):
             return stage
         outputs = [
-            self._add_item(nodes[index], nodes[index], stage.loop, output.axes)
+            Output(self._make_version(nodes[index], stage.loop, output.axes), output.axes)
             for index, output in enumerate(stage.digested)
         ]
-        return replace(stage, outputs=(*stage.outputs, *outputs))
+        fill = replace(stage, outputs=(*stage.outputs, *outputs))
+        missing_bytes = nbytes + reserved_bytes - self._get_free_bytes()
+        if missing_bytes > 0 and not self._consume_inputs(fill, missing_bytes):
+            return stage
+        for index, output in enumerate(outputs):
+            self._add_item(nodes[index], output.version)
+        return fill
 
-    def _add_item(self, node: Expression, values: Expression, loop: Loop, axes: Axes) -> Output:
-        """Return the output of loop that caches values, which is node or a leading part of it."""
+    def _make_version(self, values: Expression, loop: Loop, axes: Axes) -> Version:
         blocks = get_output_blocks(loop, axes, values.shape)
-        version = Version(self._allocate_serial(), encode_dtype(node.dtype), blocks, loop.placement)
+        return Version(self._allocate_serial(), encode_dtype(values.dtype), blocks, loop.placement)
+
+    def _add_item(self, node: Expression, version: Version) -> None:
+        """version will have the values of node, or a leading part of them."""
         item = CacheItem(node, Stored(version), CachedResult([version], version.nbytes, get_owners(node)))
         self.fills.append(item)
         self._items[get_cache_key(node)] = item
-        return Output(version, axes)
 
     def _find_candidates(self, stage: Stage) -> list[Expression]:
         """Return the outermost recomputed results and buffered expressions that stage reads whole."""
@@ -235,7 +371,7 @@ class CachePlanner:
         ):
             original, nbytes = self._originals.get(node, node), get_nbytes(node)
             is_unstored = is_recomputed(node) or nbytes > self._budget.min_node_bytes
-            if is_unstored and nbytes > min_bytes and _has_stable_key(original):
+            if is_unstored and nbytes > min_bytes and has_stable_key(original):
                 candidates[get_cache_key(original)] = node
         return [node for key, node in candidates.items() if key not in self._items]
 
@@ -246,13 +382,18 @@ class CachePlanner:
         placeholder = CacheItem(original, Stored(make_placeholder(node.shape, node.dtype)), _NO_RESULT)
         remaining_stages = [fill, self._substitute_item(stage, placeholder)]
         buffer_bytes = WORKING_BYTES_FACTOR * self._count_buffer_bytes(remaining_stages)
-        if get_nbytes(node) + MIN_BUFFER_FRACTION * buffer_bytes > self._get_free_bytes():
+        missing_bytes = get_nbytes(node) + MIN_BUFFER_FRACTION * buffer_bytes - self._get_free_bytes()
+        # Another reader of the inputs in stage or after it would need them again.
+        is_last_reader = _get_inputs(remaining_stages[1]).isdisjoint(
+            version for item in (*self.reads, *self.fills) for version in item.result.versions
+        )
+        if missing_bytes > 0 and not (is_last_reader and self._consume_inputs(fill, missing_bytes)):
             fraction = (self._get_free_bytes() - buffer_bytes) / get_nbytes(node)
             if not is_recomputed(node) or (part := _select_leading_part(node, fraction)) is None:
                 return stage
             fill = self._plan_fill(part, stage)
         (operand,) = fill.operands
-        fill.outputs = (self._add_item(original, operand.expression, fill.loop, operand.axes),)
+        self._add_item(original, fill.outputs[0].version)
         self._append_stage(fill, (Operand(self.fills[-1].get_original(), operand.axes),))
         return self._substitute_item(stage, self.fills[-1])
 
@@ -263,14 +404,31 @@ class CachePlanner:
         )
 
     def _plan_fill(self, values: Expression, consumer: Stage) -> Stage:
-        launch = self._launch
-        loop = plan_buffer_loop(
-            launch.session.cluster_shape, values, consumer.loop.tiles, launch.origin.launch_index
-        )
-        return Stage(loop, (Operand(values, make_identity_axes(len(values.shape))),), ())
+        launch, axes = self._launch, make_identity_axes(len(values.shape))
+        original = self._originals.get(values, values)
+        if has_rechunk(original):
+            loop = launch.plan_loop(get_read_grid(original), [Operand(original, axes)])
+        else:
+            cluster, seed = launch.session.cluster_shape, launch.origin.launch_index
+            loop = plan_buffer_loop(cluster, values, consumer.loop.tiles, seed)
+        return Stage(loop, (Operand(values, axes),), (Output(self._make_version(values, loop, axes), axes),))
 
 
-def _has_stable_key(node: Expression) -> bool:
+def _align_cells(node: Expression) -> Expression:
+    """Let a Take read one range of each cached slab. A range across them would be a copy with its gaps."""
+    if type(node) is not Take or node.cells is None or has_source(node):
+        return node
+    region = make_full_region(node.base.shape)
+    cuts = [*node.base.find_chunk_cuts(region), *[(node.axis, index) for index in get_bounds(node.cells)]]
+    bounds = make_axis_bounds(region, cuts)[node.axis]
+    return replace(node, cells=encode_chunks([stop - start for start, stop in pairwise(bounds)]))
+
+
+def _get_inputs(stage: Stage) -> set[Version]:
+    return {version for operand in stage.operands for version in get_versions(operand.expression)}
+
+
+def has_stable_key(node: Expression) -> bool:
     """Return whether later launches can find node, and would compute the same values or raise."""
     return (type(node) is Blockwise and node.call.is_verified) or all(
         item.is_verified if type(item) is Source else get_recorded_serial(item) is None

@@ -276,7 +276,7 @@ class FrontEnd:
         if caller is not None and record.properties.is_fallible:
             if self.forwarder.submit_launch(launch, record, caller, self._is_deferred(record)):
                 return
-            is_producer = any(stage.digested for stage in launch.stages)
+            is_producer = launch.cached_rechunk or any(stage.digested for stage in launch.stages)
             if (record.properties.reads_sources or is_producer) and self.add_passes(launch, caller):
                 record = make_log_record(launch, caller)
             self.admission.admit_work(launch)

@@ -20,11 +20,23 @@ from reorder.driver.frontend.cache_planning import (
     StorageBudget,
     get_cache_key,
     get_owners,
+    has_stable_key,
 )
+from reorder.driver.frontend.progressive_release import ReplacementHistory
+from reorder.driver.frontend.rechunk_planning import split_rechunk
 from reorder.driver.frontend.submission import LaunchQueue
 from reorder.driver.frontend.waiting import Waiter
-from reorder.driver.launch import Launch
-from reorder.primitives.expressions import Blockwise, Expression, has_source, is_kernel, iterate_nodes
+from reorder.driver.launch import Launch, Origin
+from reorder.primitives.expressions import (
+    Blockwise,
+    Expression,
+    get_nbytes,
+    get_structure_key,
+    has_source,
+    is_kernel,
+    is_rechunk,
+    iterate_nodes,
+)
 from reorder.primitives.recomputation import get_recorded_serial, is_recomputed
 from reorder.primitives.stage import Stage, count_peak_bytes
 from reorder.protocol.cluster import View
@@ -65,6 +77,37 @@ class ResultCache:
         self._items: dict[Hashable, CacheItem] = {}
         self._forwarded_items: list[CacheItem] = []
         """Filled by the last forwarded pass. They have a key once their launches have adopted its digests."""
+        self._history = ReplacementHistory()
+        self._rechunk_bytes: dict[Hashable, int] = {}
+        """By structure key, of the latest rechunks with no other fallible launch between them."""
+        self._rechunk_index = 0
+
+    def get_capacity_bytes(self) -> int:
+        """Return the storage for cached results and buffers, which have no backup."""
+        session = self._session
+        return int(USABLE_FRACTION * session.queue.channel.limits.replica_count * session.get_free_bytes())
+
+    def can_hold(self, nbytes: int) -> bool:
+        """Return whether one copy of nbytes fits, once everything else has been evicted."""
+        return nbytes <= self.get_capacity_bytes()
+
+    def admit_rechunk(self, node: Blockwise, origin: Origin) -> bool:
+        """Return whether the cache can hold node, beside the other variables of its dataset.
+
+        The answer decides the order of later sums, so it must not depend on what is cached now.
+        """
+        queue, key, nbytes = self._session.queue, get_structure_key(node), get_nbytes(node)
+        limits = queue.channel.limits
+        if nbytes > limits.replica_count * limits.capacity_bytes or not has_stable_key(node):
+            return False
+        if queue.last_fallible_index != self._rechunk_index:
+            self._rechunk_bytes = {}
+        self.wait_for_free_storage()
+        sizes = self._rechunk_bytes | {key: nbytes}
+        if not split_rechunk(node, self.get_capacity_bytes() - sum(sizes.values())):
+            return False
+        self._rechunk_bytes, self._rechunk_index = sizes, origin.launch_index
+        return True
 
     def is_relevant(self, launch: Launch, shared_bytes: int) -> bool:
         """Return whether launch may read or fill the cache. Its tasks share reads of shared_bytes."""
@@ -73,11 +116,12 @@ class ResultCache:
         shapes = {item.node.shape for item in self._items.values() if item.result.is_on_nodes}
         channel = self._session.queue.channel
         return (
-            WORKING_SET_FACTOR * shared_bytes > channel.limits.capacity_bytes - channel.stored_bytes
+            launch.cached_rechunk is not None
+            or WORKING_SET_FACTOR * shared_bytes > channel.limits.capacity_bytes - channel.stored_bytes
             or any(
                 stage.digested
                 or any(
-                    is_recomputed(node) or (node.shape in shapes and has_source(node))
+                    is_recomputed(node) or is_rechunk(node) or (node.shape in shapes and has_source(node))
                     for operand in stage.operands
                     for node in iterate_nodes(operand.expression)
                 )
@@ -113,18 +157,25 @@ class ResultCache:
         buffer_bytes and stage_indices are those of the PassPlanner of the ordinary plan.
         """
         session, queue = self._session, self._session.queue
-        items = {key: item for key, item in self._items.items() if item.result.is_on_nodes}
+        items = {key: item for key, item in self._items.items() if item.result.is_readable}
+        for key, item in self._items.items():
+            if item.result.is_replaced:
+                self._history.record_replacement(key, item.node)
+        if launch.cached_rechunk is not None:  # The program starts again from the file.
+            self._history.forget_key(get_cache_key(launch.cached_rechunk))
         if not queue.batch:  # A launch that is held for forwarding has not filled its items yet.
             self._items = items
         replica_count, free_bytes = queue.channel.limits.replica_count, session.get_free_bytes()
-        cache_bytes = int(USABLE_FRACTION * replica_count * free_bytes)
+        cache_bytes = self.get_capacity_bytes()
         cache_bytes -= max(WORKING_BYTES_FACTOR, replica_count) * count_peak_bytes(launch.stages)
         budget = StorageBudget(cache_bytes, buffer_bytes, free_bytes // WORKING_SET_FACTOR)
-        planner = CachePlanner(launch, items, budget, session.allocate_temporary_serial)
+        planner = CachePlanner(
+            launch, items, budget, session.allocate_temporary_serial, queue.channel.view, self._history
+        )
         if not planner.rewrite_launch():
             return None
         record, used_items = make_log_record(launch, caller), [*planner.reads, *planner.fills]
-        nbytes = _count_working_bytes(launch.stages, planner.fills)
+        nbytes = _count_working_bytes(launch.stages, used_items)
         if view := queue.channel.view:
             nbytes += _count_copied_bytes(view, launch.stages, used_items) // WORKING_BYTES_FACTOR
         ends = {index: end for end, index in enumerate(stage_indices, 1)}
@@ -136,6 +187,8 @@ class ResultCache:
             [item.result for item in planner.fills],
             {item.values: item.get_original() for item in planner.reads},
             [ends[index] for index in planner.stage_indices],
+            [item.result for item in planner.consumed],
+            planner.saved_bytes,
         )
 
     def _add_items(self, items: Sequence[CacheItem]) -> None:
@@ -157,12 +210,13 @@ class ResultCache:
             self._items[get_cache_key(node)] = item._replace(node=node)
 
 
-def _count_working_bytes(stages: Sequence[Stage], fills: Sequence[CacheItem]) -> int:
-    """Return the peak bytes of stages, without what they add to the cache."""
-    cached = {version for item in fills for version in item.result.versions}
+def _count_working_bytes(stages: Sequence[Stage], items: Sequence[CacheItem]) -> int:
+    """Return the peak bytes of stages, without what they add to the cache or free of it."""
+    cached = {version for item in items for version in item.result.versions}
     return count_peak_bytes(
         replace(stage, outputs=tuple([item for item in stage.outputs if item.version not in cached]))
         for stage in stages
+        if stage.released not in cached
     )
 
 

@@ -13,7 +13,7 @@ from reorder.driver.frontend.scratch_collector import ScratchCollector
 from reorder.driver.frontend.scratch_passes import ScratchPlanner
 from reorder.driver.launch import Launch
 from reorder.primitives.block_store import BlockStore
-from reorder.primitives.expressions import Source, iterate_nodes
+from reorder.primitives.expressions import Source, get_nbytes, is_rechunk, iterate_nodes
 from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.scratch_arrays import ScratchArray, iterate_scratch_sources
 from reorder.primitives.scratch_layout import ScratchLayout
@@ -116,11 +116,16 @@ class ScratchSpace:
             self._collector.unpin_names()
 
     def _may_spill(self, launch: Launch) -> bool:
-        """The cache and forwarding plan the launches that have a recomputed result, which fits once."""
+        """The cache and forwarding plan the launches that have a result which fits once."""
         operands = (operand for stage in launch.stages for operand in stage.operands)
+        can_hold = self._session.result_cache.can_hold
         return not (
             any(stage.digested for stage in launch.stages)
-            or any(is_recomputed(node) for operand in operands for node in iterate_nodes(operand.expression))
+            or any(
+                is_recomputed(node) or (is_rechunk(node) and can_hold(get_nbytes(node)))
+                for operand in operands
+                for node in iterate_nodes(operand.expression)
+            )
             or count_shared_bytes(launch.stages) <= self._session.get_buffer_bytes()
         )
 

@@ -1,17 +1,27 @@
 """The open launches of one epoch, and their expansion into block tasks in program order."""
 
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from reorder.node.context import EpochContext
 from reorder.node.scheduling.launch import NodeLaunch
 from reorder.node.scheduling.task import (
     PrimaryTask,
+    ReleaseTask,
     Task,
     create_primary_task,
 )
+from reorder.primitives.stage import Stage
 from reorder.protocol.identifiers import SequenceNumber
 from reorder.protocol.messages import TaskKey
+
+
+def _order_stages(stages: Sequence[Stage]) -> list[int]:
+    """Put release stages before the stage that they follow, so that they free blocks while that runs."""
+    indices: list[int] = []
+    for index, stage in enumerate(stages):
+        indices.insert(index - (stage.released is not None), index)
+    return indices
 
 
 class LaunchBacklog:
@@ -34,7 +44,7 @@ class LaunchBacklog:
         return sequence <= self._last_sequence and sequence not in self.launches
 
     def get_next_task(self) -> PrimaryTask | None:
-        """Return the oldest task that has not been opened."""
+        """Return the oldest task that has not been opened, or a ReleaseTask that waits for it."""
         while self._next_task is None and self._queue:
             launch, tasks = self._queue[0]
             self._next_task = next(tasks, None)
@@ -69,12 +79,16 @@ class LaunchBacklog:
             self._context.tree.launches.finish_command(launch.sequence)
 
     def _enumerate_tasks(self, launch: NodeLaunch) -> Iterator[PrimaryTask]:
-        for stage_index, stage in enumerate(launch.descriptor.stages):
-            for block in self._context.get_blocks(stage.loop.placement)[0]:
+        stages = launch.descriptor.stages
+        for stage_index in _order_stages(stages):
+            for block in self._context.get_blocks(stages[stage_index].loop.placement)[0]:
                 task = create_primary_task(launch, stage_index, block)
-                if launch.limit is not None and task.key > launch.limit:
+                if launch.limit is None or task.key <= launch.limit:
+                    yield task
+                elif type(task) is ReleaseTask:
+                    break
+                else:
                     return
-                yield task
 
     def _share_backup_blocks(self, launch: NodeLaunch) -> None:
         """Give the untouched blocks of a partial write their new name here too, so no cut copies them."""

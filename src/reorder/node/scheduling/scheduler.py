@@ -210,7 +210,7 @@ class Scheduler:
         while True:
             while table.resolved:
                 self._start_task(table.resolved.popleft())
-            if (next_task := table.backlog.get_next_task()) is not None and self._can_admit():
+            if (next_task := table.backlog.get_next_task()) is not None and self._can_admit(next_task):
                 self._admit_task(next_task)
             elif (
                 not (table.reporter.is_full or self._must_delay_effects())
@@ -272,11 +272,10 @@ class Scheduler:
 
     # From admission to issue
 
-    def _can_admit(self) -> bool:
-        count = len(self._table.tasks)
-        return not count or (
-            count < self._max_admitted and self._resolver.fetched_bytes <= self._max_fetch_bytes
-        )
+    def _can_admit(self, task: Task) -> bool:
+        if not (count := len(self._table.tasks) - self._table.release_count) or type(task) is ReleaseTask:
+            return True
+        return count < self._max_admitted and self._resolver.fetched_bytes <= self._max_fetch_bytes
 
     def _admit_task(self, task: Task) -> None:
         self._table.open_task(task)
@@ -290,6 +289,8 @@ class Scheduler:
             reads = group_reads(task.stage.get_block_reads(task.block))
             targets = plan_part_targets(task, reads) if type(task) is BlockTask else {}
             for key, (version, region) in reads.items():
+                if type(task) is ReleaseTask:  # It only needs the block to exist.
+                    region = tuple([(start, start + 1) for start, _ in region])
                 self._resolver.request_part(task, version, key[1], region, targets.get(key))
         if not task.pending_count:
             self._table.resolved.append(task)

@@ -27,6 +27,7 @@ from reorder.node.scheduling.task import (
     BlockTask,
     ChildTask,
     PrimaryTask,
+    ReleaseTask,
     StolenTask,
     Subtask,
     Task,
@@ -54,6 +55,8 @@ class TaskTable:
         self._issue = issue
         self._cache = cache
         self.tasks: dict[Task, None] = {}
+        self.release_count = 0
+        """Of tasks. A ReleaseTask may wait for tasks that have not been admitted."""
         self.resolved: deque[Task] = deque()
         """Tasks that have stopped waiting. A queue, so that a chain of shared blocks does not recurse."""
         self.splits: dict[BlockTask, SplitBlock] = {}
@@ -80,6 +83,7 @@ class TaskTable:
 
     def open_task(self, task: Task) -> None:
         self.tasks[task] = None
+        self.release_count += type(task) is ReleaseTask
         if type(task) is not StolenTask:
             self.backlog.open_task(task)
 
@@ -311,6 +315,7 @@ class TaskTable:
 
     def _close_task(self, task: Task) -> None:
         del self.tasks[task]
+        self.release_count -= type(task) is ReleaseTask
         if type(task) is not StolenTask:
             self.backlog.close_task(task)
 

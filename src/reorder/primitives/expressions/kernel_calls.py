@@ -27,7 +27,7 @@ from reorder.protocol.grid import (
     is_empty_region,
     replace_range,
 )
-from reorder.protocol.version import decode_dtype
+from reorder.protocol.version import Placement, decode_dtype
 
 
 class Evaluable(Protocol):
@@ -72,6 +72,8 @@ class KernelCall(Struct, array_like=True, eq=False, gc=False):
     """kernel is recomputation.recompute_tiles, whose first operands are a function and its digests."""
     needs_confinement: bool = False
     """Only a confined stage may evaluate it, because the function is not yet known to have no effects."""
+    rechunk_layout: tuple[Grid, Placement] | None = None
+    """If set, kernel returns its operand, and the cache holds the values in these blocks of whole cells."""
 
     def get_output_cells(self, output_index: int) -> Grid:
         """Return cells in the elements of an output."""

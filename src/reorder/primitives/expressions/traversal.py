@@ -60,10 +60,21 @@ def is_kernel(node: Expression) -> bool:
     return type(node) is Blockwise or (type(node) is Graph and node.has_kernels)
 
 
+def is_rechunk(node: Expression) -> bool:
+    """Return whether node only gives its operand other cells."""
+    return type(node) is Blockwise and node.call.rechunk_layout is not None
+
+
+def has_rechunk(expression: Expression) -> bool:
+    return any(map(is_rechunk, iterate_nodes(expression)))
+
+
 def is_derived(expression: Expression) -> bool:
     """Return whether expression computes or patches values of a file, and does not only select them."""
     return any(
-        type(node) in (Elementwise, Overlay, Gather, Blockwise, Scan, Graph) and has_source(node)
+        type(node) in (Elementwise, Overlay, Gather, Blockwise, Scan, Graph)
+        and has_source(node)
+        and not is_rechunk(node)
         for node in iterate_nodes(expression)
     )
 

@@ -1,0 +1,202 @@
+"""Plans to free each block of a cached input as soon as the blocks that are computed from it exist.
+
+A new result then takes the storage of its input, so that x = f(x) needs little more than one copy.
+See journal/decisions/cached-rechunks.md.
+"""
+
+from collections.abc import Hashable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.driver.core.limits import USABLE_STORAGE_FRACTION
+from reorder.primitives.expressions import Expression, Reads, Stored, collect_reads
+from reorder.primitives.shared_reads import get_loop_box
+from reorder.primitives.stage import AxisMap, Loop, Operand, Stage
+from reorder.protocol.cluster import View
+from reorder.protocol.grid import (
+    Region,
+    encode_chunks,
+    get_bounds,
+    get_chunk_counts,
+    make_regular_chunks,
+    replace_range,
+)
+from reorder.protocol.version import Placement, Version
+
+TIME_STEP_COUNT = 64
+"""The use of storage is estimated at this many moments of a stage."""
+
+MAX_REPLACED_NODES = 16
+
+_Indices = NDArray[np.intp]
+
+
+class ReplacementHistory:
+    """A launch cannot know whether the program will drop its input, so a wrong guess is made only once."""
+
+    def __init__(self) -> None:
+        self._nodes: dict[Hashable, Expression] = {}
+        """By cache key, the latest inputs that a result has replaced. A key is valid while its node lives."""
+        self._used_keys: set[Hashable] = set()
+
+    def record_replacement(self, key: Hashable, node: Expression) -> None:
+        self._nodes[key] = node
+        if len(self._nodes) > MAX_REPLACED_NODES:
+            self.forget_key(next(iter(self._nodes)))
+
+    def record_use(self, key: Hashable) -> None:
+        """The program reads the values of key, which are not cached."""
+        if key in self._nodes:
+            self._used_keys.add(key)
+
+    def forget_key(self, key: Hashable) -> None:
+        self._nodes.pop(key, None)
+        self._used_keys.discard(key)
+
+    def may_replace(self, key: Hashable) -> bool:
+        return key not in self._used_keys
+
+
+class _ReaderRanges(NamedTuple):
+    """A block with index i on version_axis is read only by tasks in starts[i]:stops[i] of loop_axis."""
+
+    loop_axis: int
+    version_axis: int
+    starts: _Indices
+    stops: _Indices
+
+
+class ReleasePlan(NamedTuple):
+    stages: list[Stage]
+    """They must directly follow the stage that reads the versions."""
+    saved_bytes: int
+    """An estimate of how much less than its inputs and outputs together that stage then needs."""
+
+
+def plan_release(stage: Stage, versions: Sequence[Version], view: View) -> ReleasePlan | None:
+    """Return how to free versions, which only stage reads, while it runs. stage must cover its whole loop."""
+    marker = stage.outputs[0]
+    placements = [stage.loop.placement, *(version.placement for version in versions)]
+    if (
+        not all(size for chunks in marker.version.blocks for size, _ in chunks)  # Nothing waits for those.
+        or any(placement.shard_count > len(view.shards) for placement in placements)
+        or not all(shard.holders for shard in view.shards)
+    ):
+        return None
+    slab_reads = _collect_slab_reads(stage)
+    ranges = {version: _find_reader_ranges(version, slab_reads) for version in versions}
+    stages = [_make_release_stage(stage, version, items) for version, items in ranges.items()]
+    nbytes = sum(version.nbytes for version in (*versions, *(item.version for item in stage.outputs)))
+    return ReleasePlan(stages, nbytes - _estimate_peak_bytes(stage, ranges, view))
+
+
+def _collect_slab_reads(stage: Stage) -> dict[int, list[Reads]]:
+    """Return, by split axis of the loop, what all the blocks with each index on that axis read."""
+    loop, slab_reads = stage.loop, dict[int, list[Reads]]()
+    for axis, bounds in enumerate(map(get_bounds, loop.blocks)):
+        for index in range(len(bounds) - 1) if len(bounds) > 2 else ():
+            box = replace_range(get_loop_box(loop), axis, bounds[index], bounds[index + 1])
+            reads: Reads = []
+            for operand in stage.operands:
+                collect_reads(operand.expression, operand.get_region(loop, box), reads)
+            slab_reads.setdefault(axis, []).append(reads)
+    return slab_reads
+
+
+def _find_reader_ranges(version: Version, slab_reads: dict[int, list[Reads]]) -> list[_ReaderRanges]:
+    """Return, for each split axis of the loop, the narrowest ranges along any axis of version."""
+    result = []
+    for loop_axis, slabs in slab_reads.items():
+        regions = [[region for item, region in reads if item is version] for reads in slabs]
+        candidates = [
+            _ReaderRanges(loop_axis, axis, *_bound_readers(version, axis, regions))
+            for axis in range(len(version.shape))
+        ]
+        result.append(min(candidates, key=lambda item: (item.stops - item.starts).mean()))
+    return result
+
+
+def _bound_readers(version: Version, axis: int, regions: list[list[Region]]) -> tuple[_Indices, _Indices]:
+    """Return non-empty ranges of slabs with ascending starts. regions has what each slab reads of version."""
+    bounds = np.asarray(get_bounds(version.blocks[axis]))
+    starts, stops = np.full(len(bounds) - 1, len(regions) - 1), np.ones(len(bounds) - 1, np.intp)
+    for index, slab_regions in enumerate(regions):
+        for start, stop in (region[axis] for region in slab_regions):
+            blocks = slice(bounds.searchsorted(start, "right") - 1, bounds.searchsorted(stop))
+            starts[blocks] = np.minimum(starts[blocks], index)
+            stops[blocks] = index + 1
+    starts = np.minimum.accumulate(starts[::-1])[::-1]
+    return starts, np.maximum(stops, starts + 1)
+
+
+def _make_release_stage(stage: Stage, version: Version, ranges: list[_ReaderRanges]) -> Stage:
+    """Return the stage whose task for each block of version waits for the results of all of its readers."""
+    marker, by_loop_axis = stage.outputs[0], {item.loop_axis: item for item in ranges}
+    axes: list[AxisMap | None] = []
+    for axis_map, chunks in zip(marker.axes, marker.version.blocks, strict=True):
+        if axis_map is None or (item := by_loop_axis.get(axis_map.loop_axis)) is None:
+            axes.append(None)
+            continue
+        bounds = np.asarray(get_bounds(chunks))
+        cuts = np.array([0, *bounds[item.starts[1:]], bounds[-1]])
+        # One element of the last reader's block suffices.
+        after = max(0, int((bounds[item.stops - 1] + 1 - cuts[1:]).max()))
+        axes.append(AxisMap(item.version_axis, encode_chunks(np.diff(cuts).tolist()), 0, after))
+    blocks = tuple([make_regular_chunks(count, 1) for count in version.block_counts])
+    operand = Operand(Stored(marker.version), tuple(axes))
+    return Stage(Loop(blocks, blocks, version.placement), (operand,), (), released=version)
+
+
+def _estimate_peak_bytes(stage: Stage, ranges: dict[Version, list[_ReaderRanges]], view: View) -> int:
+    """Assume that each node runs its tasks in order, and that all nodes finish together."""
+    node_count, counts = len(view.members), get_chunk_counts(stage.loop.blocks)
+    nodes = _get_primaries(stage.loop.placement, view)
+    task_counts = np.bincount(nodes, minlength=node_count)
+    ranks = np.empty_like(nodes)
+    ranks[np.argsort(nodes, kind="stable")] = np.concatenate([np.arange(count) for count in task_counts])
+    executor_counts = np.array([member.executor_count for member in view.members])
+    start_steps, end_steps = (
+        np.minimum(TIME_STEP_COUNT, TIME_STEP_COUNT * (ranks + delay) // task_counts[nodes])
+        for delay in (0, executor_counts[nodes])
+    )
+    changes = np.zeros((node_count, TIME_STEP_COUNT + 1))
+    for output in stage.outputs:
+        np.add.at(changes, (nodes, start_steps), _get_block_bytes(output.version))
+    for version, items in ranges.items():
+        holders, sizes = _get_primaries(version.placement, view), _get_block_bytes(version)
+        release_steps = _find_last_steps(end_steps.reshape(counts), version, items)
+        np.add.at(changes[:, 0], holders, sizes)
+        np.add.at(changes, (holders, release_steps), -sizes)
+    peaks = changes.cumsum(axis=1).max(axis=1)
+    # The capacity already leaves a margin for a node with more than its share.
+    return int(max(peaks.sum(), USABLE_STORAGE_FRACTION * node_count * peaks.max()))
+
+
+def _find_last_steps(end_steps: _Indices, version: Version, ranges: list[_ReaderRanges]) -> _Indices:
+    """Return, for each block of version, the latest of the end_steps of its readers."""
+    block_indices = np.indices(version.block_counts).reshape(len(version.shape), -1)
+    key = [np.zeros(block_indices.shape[1], np.intp)] * end_steps.ndim
+    for loop_axis, version_axis, starts, stops in ranges:
+        if len(set(starts)) == len(set(stops)) == 1:
+            end_steps = end_steps.max(loop_axis, keepdims=True)
+            continue
+        parts = [end_steps.take(range(*span), loop_axis) for span in zip(starts, stops, strict=True)]
+        end_steps = np.stack([part.max(loop_axis) for part in parts], loop_axis)
+        key[loop_axis] = block_indices[version_axis]
+    return np.broadcast_to(end_steps[tuple(key)], block_indices.shape[1])
+
+
+def _get_primaries(placement: Placement, view: View) -> _Indices:
+    """Return the index of the member that computes and holds each block."""
+    ranks = np.arange(placement.block_count) * placement.shard_count // placement.block_count
+    primaries: _Indices = np.array([shard.holders[0] for shard in view.shards])
+    return primaries[(placement.offset + ranks) % placement.shard_count]
+
+
+def _get_block_bytes(version: Version) -> NDArray[np.float64]:
+    sizes = np.full((), version.dtype.itemsize, float)
+    for chunks in version.blocks:
+        sizes = np.multiply.outer(sizes, np.diff(get_bounds(chunks)))
+    return sizes.ravel()
