@@ -204,7 +204,6 @@ def test_failed_request_releases_only_the_segments_that_no_other_request_needs(t
         assert all(node.read(key) == make_bytes(key, BLOCK_BYTES) for key in later_keys[:3])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an evicted block does not return to memory")
 def test_failed_request_releases_the_segments_of_evicted_blocks(tmp_path):
     with StoreHarness(tmp_path, 8 * BLOCK_BYTES, 4 * BLOCK_BYTES + 64 * KIB) as node:
         for index in range(6):
@@ -215,9 +214,25 @@ def test_failed_request_releases_the_segments_of_evicted_blocks(tmp_path):
         node.store.discard_version(2)
         node.put((3, 0), BLOCK_BYTES)
         assert node.persist([(3, 0)]) is None
+        assert all(node.read((1, index)) == make_bytes((1, index), BLOCK_BYTES) for index in range(6))
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="the overflow arena writes its header at the start")
+def test_durable_segments_do_not_return_to_memory(tmp_path):
+    keys = [(1, index) for index in range(4)]
+    with StoreHarness(tmp_path, 8 * BLOCK_BYTES, 4 * BLOCK_BYTES + 64 * KIB) as node:
+        for key in keys:
+            node.put(key, BLOCK_BYTES)
+        node.advance_time(10)
+        node.wait_for_writes()
+        node.store.release_memory(8 * BLOCK_BYTES)
+        assert node.get_metric("spilled_bytes") > 0
+        assert node.persist(keys) is None
+        node.put((2, 0), BLOCK_BYTES)
+        assert "disk_bytes" in node.persist([(2, 0)])
+        node.restart()
+        assert all(node.read(key) == make_bytes(key, BLOCK_BYTES) for key in keys)
+
+
 def test_store_restarts_on_a_file_system_without_a_free_block(tmp_path, monkeypatch):
     def write_to_memory_only(descriptor, *arguments):
         is_on_disk = os.fstat(descriptor).st_dev == tmp_path.stat().st_dev
@@ -230,6 +245,8 @@ def test_store_restarts_on_a_file_system_without_a_free_block(tmp_path, monkeypa
     monkeypatch.setattr(os, "pwrite", write_to_memory_only)
     with StoreHarness(tmp_path) as node:
         assert node.read((1, 0)) == make_bytes((1, 0), BLOCK_BYTES)
+        with pytest.raises(StorageFullError, match="full when the node started"):
+            node.store.allocate(2 * MIB)
 
 
 def test_persist_converts_overflow_blocks_without_double_space(tmp_path):

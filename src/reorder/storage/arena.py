@@ -1,5 +1,7 @@
 """The two arenas that a node owns: one in memory, and one backed by a file for overflow."""
 
+import errno
+import logging
 import os
 import secrets
 import tempfile
@@ -15,6 +17,8 @@ from reorder.storage.arena_mapping import CLOSED_EPOCH, ArenaMapping, format_are
 from reorder.storage.mapping import HUGE_PAGE_BYTES, PAGE_BYTES, punch_hole, round_up
 from reorder.storage.page_checksums import get_table_bytes
 from reorder.storage.workers import WorkerPool
+
+logger = logging.getLogger(__name__)
 
 TRIM_PERIOD_SECONDS = 60.0
 TRIM_CHUNKS_PER_TICK = 4
@@ -109,6 +113,18 @@ def _get_range_bytes(size: int) -> int:
     return round_up(size + get_table_bytes(size), PAGE_BYTES)
 
 
+def _create_overflow_file(directory: Path) -> int | None:
+    """Return an unlinked file whose first page has a disk block, or None if the file system is full."""
+    try:
+        with tempfile.TemporaryFile(dir=directory) as file:
+            os.pwrite(file.fileno(), bytes(PAGE_BYTES), 0)
+            return os.dup(file.fileno())
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            raise
+        return None
+
+
 class OverflowArena(Arena):
     """A sparse file that occupies disk blocks only in the chunks of HUGE_PAGE_BYTES that buffers overlap.
 
@@ -118,10 +134,12 @@ class OverflowArena(Arena):
     alignment = PAGE_BYTES
 
     def __init__(self, directory: Path, disk_bytes: int, workers: WorkerPool) -> None:
-        with tempfile.TemporaryFile(dir=directory) as file:
-            descriptor = os.dup(file.fileno())
         # The surplus absorbs fragmentation and the ranges that still await punch_hole.
         capacity = min(round_up(2 * disk_bytes + (1 << 30), PAGE_BYTES), MAXIMUM_OVERFLOW_BYTES)
+        if (descriptor := _create_overflow_file(directory)) is None:
+            # The node can still serve its segments, and so let the program delete some.
+            logger.warning("%s is full, so this node has no overflow arena until it restarts", directory)
+            descriptor, capacity = create_memory_file("reorder-overflow"), 0
         super().__init__(descriptor, capacity, is_file_backed=True)
         self.used_bytes = 0
         self._workers = workers

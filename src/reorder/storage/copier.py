@@ -35,7 +35,7 @@ class Copier:
         offset, stop = target.offset, target.offset + target.nbytes
         target_view = arena.get_view(target)
         if source.is_segment:
-            function = partial(_copy_segment, source, arena, target_view, offset)
+            function = partial(copy_segment, source, arena, target_view, offset)
             self._workers.submit_read(function, lambda is_valid: callback(bool(is_valid)))
             return
         try:
@@ -46,7 +46,7 @@ class Copier:
             return
         if source.overflow_checksum is not None:
             self._workers.submit_read(
-                partial(_copy_segment, source, arena, target_view, offset),
+                partial(copy_segment, source, arena, target_view, offset),
                 lambda is_valid: callback(bool(is_valid) and peer.get_epoch() == epoch),
             )
             return
@@ -80,7 +80,7 @@ def _copy_range(source: memoryview, arena: ArenaMapping, target: memoryview, off
     copy_bytes(target, source)
 
 
-def _copy_segment(source: Location, arena: ArenaMapping, target: memoryview, offset: int) -> bool:
+def copy_segment(source: Location, arena: ArenaMapping, target: memoryview, offset: int) -> bool:
     arena.prepare_write(offset, len(target))
     with open(source.path, "rb") as file:
         file.seek(source.offset)

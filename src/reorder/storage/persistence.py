@@ -10,6 +10,7 @@ from reorder.protocol.version import BlockKey
 from reorder.storage.block import Block, Segment
 from reorder.storage.disk_monitor import STALL_TIMEOUT_SECONDS, DiskMonitor
 from reorder.storage.interface import CorruptSegmentError
+from reorder.storage.reloading import Reloader
 from reorder.storage.segment import get_segment_disk_bytes
 from reorder.storage.segment_writer import WriteJob, write_durable_batch, write_optional_batch
 from reorder.storage.space_monitor import SpaceMonitor
@@ -61,6 +62,7 @@ class Persistence:
         self._directory = directory
         self._table = table
         self._writer = writer
+        self._reloader = Reloader(table, writer)
         self._space = space
         space.get_pending_bytes = self._get_pending_bytes
         self._requests: deque[_Request] = deque()
@@ -103,7 +105,7 @@ class Persistence:
         self._credit_bytes = min(credit_bytes, WRITE_BEHIND_BYTES_PER_SECOND)
         self._uptime = uptime
         progress = (self._batch_count, sum(job.step_count for job in self._batch.values()))
-        self.monitor.handle_tick(uptime, progress if self._batch else None, bool(self._requests))
+        self.monitor.handle_tick(uptime, progress if self._is_busy() else None, bool(self._requests))
         while self._requests and self.monitor.stalled_seconds >= STALL_TIMEOUT_SECONDS:
             self._writer.schedule(partial(self._requests.popleft().callback, self.monitor.get_error()))
         self.start_batch()
@@ -111,7 +113,7 @@ class Persistence:
     def write_for_eviction(self, nbytes: int) -> None:
         """Start to write nbytes of unpinned blocks, or await the batch that has to end first."""
         blocks = [block for block in self._large_blocks if not block.pin_count]
-        if not self._batch and self._uptime >= self._retry_time:
+        if not self._is_busy() and self._uptime >= self._retry_time:
             for block in blocks:
                 if nbytes <= 0 or len(self._batch) == BATCH_JOB_COUNT:
                     break
@@ -160,7 +162,7 @@ class Persistence:
         self.on_loss()
 
     def start_batch(self) -> None:
-        while self._requests and not self._batch:
+        while self._requests and not self._is_busy():
             request = self._requests[0]
             self._select_requested(request)
             if self._batch:
@@ -168,18 +170,23 @@ class Persistence:
                     self._writer.submit(self._table.submit_cleaner_barrier(), lambda _: None)
                 function = partial(write_durable_batch, self._directory, list(self._batch.values()))
                 self._submit_batch(function, request)
-            else:
+            elif not self._reloader.is_running:
                 if request.error is not None and request.is_revocable:
                     self._revoke_claims(request)
                 self._writer.schedule(partial(self._requests.popleft().callback, request.error))
-        if not self._batch and self._uptime >= self._retry_time:
+        if not self._is_busy() and self._uptime >= self._retry_time:
             self._select_optional()
             self._submit_optional_batch()
 
+    def _is_busy(self) -> bool:
+        return bool(self._batch) or self._reloader.is_running
+
     def _claim_block(self, request: _Request, block: Block) -> None:
         """Keep reclaim_disk from deleting the segment of block."""
-        if block.segment is None or block in self._table.redundant_blocks:
-            self._table.redundant_blocks.pop(block, None)
+        table = self._table
+        if block.segment is None or block in table.redundant_blocks or block in table.reloadable_blocks:
+            table.redundant_blocks.pop(block, None)
+            table.reloadable_blocks.pop(block, None)
             request.claimed_blocks[block] = None
 
     def _revoke_claims(self, request: _Request) -> None:
@@ -187,6 +194,8 @@ class Persistence:
         for block in request.claimed_blocks:
             if block.segment is not None and block.arena is self._table.memory:
                 self._table.redundant_blocks[block] = None
+            elif block.segment is not None and block.arena is None:
+                self._table.reloadable_blocks[block] = None
 
     def _get_pending_bytes(self) -> int:
         return sum(
@@ -230,7 +239,9 @@ class Persistence:
                 if not request.is_final and not self.reclaim_disk(disk_bytes):
                     request.keys[key] = None
                     # A finished batch can release overflow space, so only an empty one proves failure.
-                    if not self._batch:
+                    if not self._batch and self._reloader.start_reload(request.keys, self.start_batch):
+                        self._batch_count += 1
+                    elif not self._batch:
                         request.error = (
                             f"block {key} needs {disk_bytes} bytes of disk in {self._directory}, and "
                             f"{table.get_free_disk_bytes()} of disk_bytes={table.disk_bytes} are free"

@@ -364,6 +364,8 @@ class BlockStore:
         overflow = self._overflow
         size = round_up(nbytes, overflow.alignment)
         cause = "the disk limit is reached"
+        if not overflow.capacity:
+            cause = "the file system was full when the node started; free some space and restart the node"
         try:
             offset = overflow.allocate(size) if self._persistence.reclaim_disk(size) else None
         except OSError as error:

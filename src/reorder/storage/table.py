@@ -37,6 +37,8 @@ class BlockTable:
         self.evicted_bytes = 0
         self.redundant_blocks: dict[Block, None] = {}
         """Blocks in an arena whose segment, finished or not, is from write-behind or a failed request."""
+        self.reloadable_blocks: dict[Block, None] = {}
+        """Evicted blocks that would be redundant if they were in an arena."""
         self._cleaner = cleaner
         self._obsolete_paths: list[str] = []
 
@@ -92,10 +94,18 @@ class BlockTable:
         if block.segment is None or block.pin_count:
             raise ValueError(f"the block at {block.location} is pinned or has no segment")
         self.eviction_queue.remove(block)
-        self.redundant_blocks.pop(block, None)
+        if block in self.redundant_blocks:
+            self.reloadable_blocks[block] = self.redundant_blocks.pop(block)
         self._free_range(block)
         block.location = block.segment.location
         self.evicted_bytes += block.nbytes
+
+    def return_to_memory(self, block: Block, location: Location, size: int) -> None:
+        """Undo the eviction of an unpinned, reloadable block, whose bytes are now also at location."""
+        block.arena, block.location, block.size = self.memory, location, size
+        self.evicted_bytes -= block.nbytes
+        self.redundant_blocks[block] = self.reloadable_blocks.pop(block)
+        self.update_block(block)
 
     def drop_segment(self, block: Block) -> None:
         """Delete the segment of block, and cancel its write if one is in progress."""
@@ -104,6 +114,7 @@ class BlockTable:
         self.segment_bytes -= get_segment_disk_bytes(block.nbytes)
         self.eviction_queue.remove(block)
         self.redundant_blocks.pop(block, None)
+        self.reloadable_blocks.pop(block, None)
         if block.job is not None:
             block.job.is_cancelled = True
             block.job = None
