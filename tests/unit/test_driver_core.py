@@ -25,7 +25,8 @@ LARGE_BYTES = 1 << 30
 class Script:
     """Plays the nodes and the coordinators of one DriverCore."""
 
-    def __init__(self, **settings):
+    def __init__(self, node_bytes=(1 << 40, 0), **settings):
+        self.node_bytes = node_bytes
         self.sent, self.cuts, self.now, self.epoch, self.launch_count = [], [], 1.0, 0, 0
         self.catalog = Catalog()
         self.core = DriverCore(DriverIdentity("driver", ()), ["c:1"], self, self, Settings(**settings))
@@ -49,7 +50,7 @@ class Script:
     def begin_epoch(self):
         self.epoch += 1
         self.launch_watermark = self.replica_watermark = 0
-        members = tuple(Member(name, 1, name, name, name, 1, 1 << 40, 0, ()) for name in NODES)
+        members = tuple(Member(name, 1, name, name, name, 1, *self.node_bytes, ()) for name in NODES)
         self.core._handle_notice(
             View(self.epoch, members, (Shard((0, 1)), Shard((1, 0))), 2, "driver", self.catalog)
         )
@@ -161,6 +162,20 @@ def test_dead_version_is_freed_at_once_and_never_copied(script):
     assert script.get_sent(messages.Free)[0].version_ids == [first_id]
     script.request(SyncLevel.COMMITTED)
     assert script.get_sent(messages.Replicate)[0].versions == second.get_output_versions()
+
+
+@pytest.mark.parametrize(
+    ("memory_ratio", "disk_ratio", "is_cut_expected"), [(1, 20, True), (0.25, 20, False), (0.25, 3, True)]
+)
+def test_dead_committed_version_forces_a_cut_only_if_that_frees_scarce_storage(
+    memory_ratio, disk_ratio, is_cut_expected
+):
+    script = Script((int(memory_ratio * LARGE_BYTES), disk_ratio * LARGE_BYTES))
+    script.complete(script.launch(nbytes=LARGE_BYTES))
+    script.request(SyncLevel.COMMITTED)
+    script.commit()
+    script.complete(script.launch(nbytes=LARGE_BYTES))
+    assert len(script.get_sent(messages.Replicate)) == 1 + is_cut_expected
 
 
 @pytest.mark.parametrize("has_new_epoch", [False, True])

@@ -21,6 +21,18 @@ class Limits(NamedTuple):
     capacity_bytes: int
     """For one copy of all data, in memory and on disk."""
     replica_count: int
+    memory_bytes: int = 0
+    """Of the arenas, for all copies."""
+
+    def is_dead_data_excessive(self, dead_bytes: int, new_bytes: int, stored_bytes: int) -> bool:
+        """Return whether to free dead_bytes by a cut that copies new_bytes.
+
+        If those exceed the memory, the cut frees none: it only replaces one version on disk by another. That
+        version dies in turn, so each step of a loop would be copied.
+        """
+        if new_bytes > self.memory_bytes and self.capacity_bytes - stored_bytes > 2 * new_bytes:
+            return False
+        return dead_bytes > self.window.nbytes
 
     @property
     def reserve_bytes(self) -> int:
@@ -63,4 +75,5 @@ def compute_limits(view: View, settings: Settings) -> Limits:
         ),
         int(USABLE_STORAGE_FRACTION * storage_bytes),
         view.replica_count,
+        memory_bytes,
     )

@@ -450,7 +450,9 @@ class DriverCore:
             self.recovery.forces_cuts
             or self.link.is_commit_requested
             or self.observations.has_withheld_outputs
-            or tables.reclaimable_bytes > self.limits.window.nbytes
+            or self.limits.is_dead_data_excessive(
+                tables.reclaimable_bytes, tables.new_bytes, tables.stored_bytes
+            )
             or (tables.reclaimable_bytes >= MIN_LARGE_CUT_BYTES and not tables.new_bytes)
             # The live arrays may fit on disk after these drops, and not after the next launch.
             or (tables.snapshot.is_behind and not self.committer.backlog.has_launches)
