@@ -3,6 +3,7 @@
 An arena begins with a header, followed by one state byte per chunk of HUGE_PAGE_BYTES, and then the buffers.
 """
 
+import mmap
 import os
 import resource
 import stat
@@ -85,7 +86,14 @@ class ArenaMapping(Mapping):
             raise ArenaUnavailableError(f"{location} exceeds the arena of {self._file_bytes} bytes")
         if not self.is_file_backed or not nbytes:
             return self.view[offset : offset + nbytes]
-        return Mapping(self._descriptor, nbytes, writable=not self.view.readonly, offset=offset).view
+        if nbytes < MINIMUM_HUGE_BUFFER_BYTES:
+            return Mapping(self._descriptor, nbytes, writable=not self.view.readonly, offset=offset).view
+        # ext4 dirties a whole folio at each write fault, so a chunk should take one fault and not 512.
+        start = offset - offset % HUGE_PAGE_BYTES
+        mapped_bytes = min(round_up(offset + nbytes, HUGE_PAGE_BYTES), self._file_bytes) - start
+        mapping = Mapping(self._descriptor, mapped_bytes, writable=not self.view.readonly, offset=start)
+        mapping.advise(mmap.MADV_HUGEPAGE, 0, mapped_bytes)
+        return mapping.view[offset - start : offset - start + nbytes]
 
     def verify_checksum(self, location: Location, part: BlockPart | None = None) -> None:
         """Raise CorruptSegmentError if part, or without one the block, fails location.overflow_checksum."""
