@@ -5,6 +5,7 @@ import time
 import numpy as np
 import psutil
 import pytest
+import zarr
 
 import reorder as ro
 from tests.unit.storage_harness import corrupt_file
@@ -77,3 +78,18 @@ def test_corrupt_part_is_read_from_the_other_copy(spilled, values, read_part):
     while all(path.exists() for path in paths):
         assert time.monotonic() < deadline
         time.sleep(0.05)
+
+
+def test_shuffle_of_a_file_that_spills_reads_whole_pages(tmp_path):
+    """The readers of 16 ranges of columns would each read every page of the shuffle's input."""
+    values, path = np.random.default_rng(0).random((16, 1000, 1021), np.float32), tmp_path / "maps.zarr"
+    zarr.create_array(path, data=values, chunks=(4, 1000, 1021), compressors=None)
+    options = {"nodes": 2, "hosts": 2, "executors_per_node": 1, "memory_limit": "80MiB"}
+    with ro.LocalCluster(**options) as cluster, ro.connect(cluster.address) as client:
+        assert ro.from_zarr(path).max() == values.max()  # The executors import their modules.
+        initial_bytes = count_read_bytes(cluster)
+        columns = ro.from_zarr(path).rechunk((-1, -1, 64))
+        client.sync()
+        # The file, two readers per strip, and a checksum and a copy of each version make at most 7.
+        assert count_read_bytes(cluster) - initial_bytes < 8 * values.nbytes
+        np.testing.assert_array_equal(columns, values)

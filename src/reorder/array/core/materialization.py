@@ -92,6 +92,9 @@ class MaterializationPolicy:
             return True
         return bool(operands) and not any(map(has_source, operands)) and self.can_store(nbytes)
 
+    def would_spill(self, nbytes: int) -> bool:
+        return nbytes > self._session.channel.limits.memory_bytes
+
     def get_buffer_bytes(self) -> int:
         return self._session.get_buffer_bytes()
 

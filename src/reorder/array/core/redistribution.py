@@ -3,6 +3,7 @@
 from itertools import pairwise
 from math import prod
 
+from reorder.array.core.column_strips import plan_strip_widths, store_strips
 from reorder.array.core.materialization import MaterializationPolicy
 from reorder.driver.call_site import raises_on_floating_point
 from reorder.driver.launch import Launch, OutputSpec
@@ -58,10 +59,24 @@ def store_tiles(launch: Launch, expression: Expression, tiles: Grid) -> Stored:
     ):
         return launch.evaluate(expression, tiles)
     if not ((launch.fallible or raises_on_floating_point()) and has_map(expression)):
-        return redistribute(launch, store_file_chunks(launch, expression, tiles), tiles)
+        return redistribute(launch, _store_shuffle_input(launch, expression, tiles), tiles)
     result = launch.evaluate(expression, tiles)
     launch.regrouped_stage = launch.stages[-1]
     return result
+
+
+def _store_shuffle_input(launch: Launch, expression: Expression, tiles: Grid) -> Expression:
+    """Like store_file_chunks, but in strips of columns if the input and the result are going to spill."""
+    loop = plan_buffer_loop(launch.session.cluster_shape, expression, tiles, launch.origin.launch_index)
+    if not get_policy(launch).would_spill(2 * get_nbytes(expression)):
+        return _store_blocks(launch, expression, loop)
+    source_blocks = get_output_blocks(loop, make_identity_axes(len(tiles)), expression.shape)
+    blocks = plan_blocks(launch, expression, tiles)[1]
+    reader_blocks = _find_middle_blocks(launch, expression, source_blocks, blocks) or blocks
+    widths = plan_strip_widths(loop, source_blocks, reader_blocks, expression.dtype.itemsize)
+    return (
+        store_strips(launch, expression, loop, widths) if widths else _store_blocks(launch, expression, loop)
+    )
 
 
 def _store_blocks(launch: Launch, expression: Expression, loop: Loop) -> Stored:
@@ -77,6 +92,20 @@ def _find_middle_chunks(old: Chunks, new: Chunks) -> Chunks:
     return merge_runs((stop - start, 1) for start, stop in pairwise((*fine[:-1:group_size], fine[-1])))
 
 
+def _find_middle_blocks(
+    launch: Launch, expression: Expression, old_blocks: Grid, blocks: Grid
+) -> Grid | None:
+    """Return the intermediate layout of a shuffle, if it needs one."""
+    pairs = list(zip(get_chunk_counts(old_blocks), get_chunk_counts(blocks), strict=True))
+    fan_in = prod(-(-old // new) for old, new in pairs)
+    has_small_fragments = get_nbytes(expression) < MIN_FRAGMENT_BYTES * fan_in * count_tiles(blocks)
+    has_many_peers = min(fan_in, launch.session.cluster_shape.node_count) > MAX_PEER_COUNT
+    if fan_in > MAX_FAN_IN and (has_small_fragments or has_many_peers):
+        # With the geometric mean of the block counts on each axis, both steps have a fan-in of sqrt(n).
+        return tuple(map(_find_middle_chunks, old_blocks, blocks))
+    return None
+
+
 def redistribute(launch: Launch, expression: Expression, tiles: Grid) -> Stored:
     """Return expression, which reads no file, stored in blocks that consist of whole tiles."""
     loop, blocks = plan_blocks(launch, expression, tiles)
@@ -85,13 +114,7 @@ def redistribute(launch: Launch, expression: Expression, tiles: Grid) -> Stored:
         expression.version.placement,
     ):
         return expression
-    if layout := find_layout(expression):
-        pairs = list(zip(get_chunk_counts(layout.blocks), get_chunk_counts(blocks), strict=True))
-        fan_in = prod(-(-old // new) for old, new in pairs)
-        has_small_fragments = get_nbytes(expression) < MIN_FRAGMENT_BYTES * fan_in * count_tiles(blocks)
-        has_many_peers = min(fan_in, launch.session.cluster_shape.node_count) > MAX_PEER_COUNT
-        if fan_in > MAX_FAN_IN and (has_small_fragments or has_many_peers):
-            # With the geometric mean of the block counts on each axis, both steps have a fan-in of sqrt(n).
-            middle = tuple(map(_find_middle_chunks, layout.blocks, blocks))
-            expression = _store_blocks(launch, expression, plan_tile_loop(middle, loop.placement.shard_count))
+    layout = find_layout(expression)
+    if layout and (middle := _find_middle_blocks(launch, expression, layout.blocks, blocks)):
+        expression = _store_blocks(launch, expression, plan_tile_loop(middle, loop.placement.shard_count))
     return _store_blocks(launch, expression, loop)
