@@ -270,10 +270,19 @@ def link_chunk(source: str, target: str) -> None:
 
 @contextmanager
 def serve_reorder(
-    address: str | None, node_count: int, memory_mib: int, directory: str, archive_directory: str, **_: Any
+    address: str | None,
+    node_count: int,
+    memory_mib: int,
+    directory: str,
+    archive_directory: str,
+    scratch: str | None,
+    **_: Any,
 ) -> Iterator[Callable[[str], Run]]:
     limits = {"memory_limit": memory_mib << 20, "disk_limit": DISK_LIMIT_BYTES, "hosts": node_count}
-    with cluster.open_cluster(address, node_count, **limits) as (address, _), ro.connect(address) as client:
+    with (
+        cluster.open_cluster(address, node_count, **limits) as (address, _),
+        ro.connect(address, scratch=scratch) as client,
+    ):
 
         def get_counters() -> dict[str, int]:
             client.sync()
@@ -307,6 +316,7 @@ def serve_peer(
     type=click.Path(exists=True, file_okay=False, resolve_path=True),
     help="Keeps the archives for later runs with the same --nodes and --memory-mib.",
 )
+@click.option("--scratch", help="A directory or a URL for the scratch of reorder.")
 @comparison.add_comparison_options(["reorder", "dask"], default="reorder,dask")
 def main(layouts: list[str], names: list[str], output: Path | None, **parameters: Any) -> None:
     nbytes = ARCHIVE_RATIO * parameters["node_count"] * ((parameters["memory_mib"] << 20) + DISK_LIMIT_BYTES)

@@ -30,6 +30,9 @@ from reorder.deploy.local import LocalCluster
 @click.option(
     "--advertised-host", default="127.0.0.1", help="Address of this host, if other hosts are to join."
 )
+@click.option(
+    "--scratch", help="A shared directory or a URL, for data that does not fit. Clients inherit it."
+)
 def start_cluster(detach: bool, connection_file: Path, **cluster_options: Any) -> None:
     """Start three coordinators and some nodes on this host. Ctrl-C or `reorder down` stops them.
 

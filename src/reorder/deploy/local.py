@@ -10,7 +10,7 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from importlib.util import find_spec
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 from reorder.coordinator.admin import drain_nodes, get_status
 from reorder.coordinator.config import (
@@ -26,6 +26,11 @@ from reorder.deploy.resources import check_count, divide_resources
 from reorder.driver.frontend.process_exit import close_at_exit
 from reorder.driver.frontend.session import notify_shutdown
 from reorder.errors import ClusterError
+from reorder.files.scratch_location import (
+    clear_default_scratch,
+    make_scratch_defaults,
+    record_scratch_defaults,
+)
 from reorder.node.stopping import INCOMPLETE_MARKER_NAME
 from reorder.notebook.markup import format_bytes, render_card, render_fields
 from reorder.protocol.coordination import ClusterStatus
@@ -74,6 +79,8 @@ class LocalCluster:
         advertised_host: Address of this host. Give a non-loopback one to let other hosts join.
         preload: Modules to import once for all executors. They must not start threads on import.
         startup_timeout: Seconds to wait for processes to join the cluster.
+        scratch: The default of its clients: a shared directory or a URL, for data that does not fit.
+        scratch_options: The storage_options of that URL. The connection file holds them.
     """
 
     def __init__(
@@ -92,7 +99,10 @@ class LocalCluster:
         advertised_host: str = "127.0.0.1",
         preload: Sequence[str] = (),
         startup_timeout: float = 180.0,
+        scratch: str | os.PathLike[str] | None = None,
+        scratch_options: Mapping[str, Any] | None = None,
     ) -> None:
+        scratch_defaults = make_scratch_defaults(scratch, scratch_options)
         settings = ClusterSettings.from_options(
             expected_node_count=check_count(nodes, "nodes"),
             replica_count=None if replicas is None else check_count(replicas, "replicas"),
@@ -122,6 +132,8 @@ class LocalCluster:
                 startup_timeout,
             )
             self.connection = self._servers.connection
+            owner_pid = self.launcher.pid if self.launcher.is_temporary else None
+            record_scratch_defaults(self.address, self.connection, scratch_defaults, owner_pid)
             self._replica_count = self._servers.start_all().replica_count
         except BaseException:
             self.launcher.close()
@@ -238,6 +250,7 @@ class LocalCluster:
         status = None if self.launcher.is_temporary else self._fetch_final_status()
         self.launcher.close()
         atexit.unregister(self._close_at_exit)
+        clear_default_scratch(self.connection)
         description, failure_count = self.launcher.describe_stop_failures(), len(self.launcher.failed_nodes)
         self.launcher.failed_nodes = {}
         if description and (failure_count >= self._replica_count or self._has_missing_copies(status)):

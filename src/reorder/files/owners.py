@@ -34,6 +34,16 @@ def make_owner_name() -> str:
     return f"{_get_namespace_id()}-{os.getpid()}-{threading.get_native_id()}-{secrets.token_hex(6)}"
 
 
+def make_process_name(pid: int) -> str:
+    return f"{_get_namespace_id()}-{os.getuid()}-{pid}"
+
+
+def has_process_ended(name: str) -> bool:
+    """Return whether name ends with a result of make_process_name, for an ended process of this user."""
+    match = re.search(rf"{_get_namespace_id()}-{os.getuid()}-(\d+)$", name)
+    return match is not None and not psutil.pid_exists(int(match[1]))
+
+
 def is_owner_name(name: str) -> bool:
     return _OWNER_PATTERN.search(name) is not None
 

@@ -5,6 +5,7 @@ import secrets
 import tempfile
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from cryptography import x509
@@ -58,12 +59,26 @@ class Credentials(Struct, frozen=True):
         )
 
 
+class ScratchDefaults(Struct, frozen=True):
+    """What the clients of a cluster use unless they pass their own scratch."""
+
+    location: str | None = None
+    options: dict[str, Any] = {}
+    """They may hold credentials."""
+    owner: str = ""
+    """Names the process with which a temporary cluster ends."""
+
+    def __repr__(self) -> str:
+        return "ScratchDefaults(<redacted>)"
+
+
 class ConnectionInfo(Struct):
     """Everything that a process needs to join a cluster."""
 
     coordinators: list[str]
     """host:port of each replica."""
     credentials: Credentials
+    scratch: ScratchDefaults = ScratchDefaults()
 
     def __post_init__(self) -> None:
         if not self.coordinators or len(set(self.coordinators)) != len(self.coordinators):

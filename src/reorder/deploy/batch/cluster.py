@@ -30,6 +30,11 @@ from reorder.deploy.local import list_inherited_modules
 from reorder.deploy.resources import check_count, parse_size
 from reorder.driver.frontend.session import Session, get_session, is_session_deferred, notify_shutdown
 from reorder.errors import ClusterError
+from reorder.files.scratch_location import (
+    clear_default_scratch,
+    make_scratch_defaults,
+    record_scratch_defaults,
+)
 from reorder.notebook.markup import format_bytes, render_card, render_fields, render_table
 from reorder.protocol.coordination import ClusterStatus
 from reorder.transport.credentials import read_connection_file
@@ -67,6 +72,8 @@ class BatchCluster:
         death_timeout: Seconds without a coordinator after which a job ends by itself.
         replicas: Copies of each committed block.
         failure_timeout: Seconds of silence after which a node is evicted.
+        scratch: The default of its clients: a shared directory or a URL, for data that does not fit.
+        scratch_options: The storage_options of that URL. The connection file holds them.
     """
 
     def __init__(
@@ -96,7 +103,10 @@ class BatchCluster:
         death_timeout: float | str = 120.0,
         replicas: int = _DEFAULT_SETTINGS.replica_count,
         failure_timeout: float = _DEFAULT_SETTINGS.failure_timeout,
+        scratch: str | os.PathLike[str] | None = None,
+        scratch_options: Mapping[str, Any] | None = None,
     ) -> None:
+        scratch_defaults = make_scratch_defaults(scratch, scratch_options)
         cores, memory_bytes = check_count(cores, "cores"), parse_size(memory, "memory")
         if check_count(processes, "processes") > cores:
             raise ValueError(f"processes={processes} exceeds cores={cores}, which is the total of one job")
@@ -148,6 +158,7 @@ class BatchCluster:
             self._controller.call_method("start", self._template, host, settings)
             self.connection = read_connection_file(Path(self.address))
             self._coordinators = self.connection.coordinators
+            record_scratch_defaults(self.address, self.connection, scratch_defaults, os.getpid())
             if n_workers:
                 self.scale(n_workers)
         except BaseException:
@@ -245,6 +256,8 @@ class BatchCluster:
             shutil.rmtree(self._directory, ignore_errors=True)
             if job_ids:
                 self._template.scheduler.cancel_jobs(job_ids)
+            if self._coordinators:
+                clear_default_scratch(self.connection)
         atexit.unregister(self.close)
 
     def __fspath__(self) -> str:

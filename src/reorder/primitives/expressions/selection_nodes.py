@@ -3,6 +3,7 @@
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.lib.stride_tricks import as_strided
 from numpy.typing import NDArray
 
@@ -82,7 +83,20 @@ class Strided(UnaryNode):
             pieces = [part for piece in pieces for part in split_view_region(self.offsets, self.steps, piece)]
         return [(self.base, get_view_source(self.offsets, self.steps, piece)[0]) for piece in pieces]
 
+    def _take_scratch_rows(self, source: Source, region: Region) -> NDArray[Any] | None:
+        """If the view skips rows of source, return its values without reading those rows."""
+        row_steps = [row[0] for row in self.steps if row[0]]
+        if len(row_steps) != 1 or abs(step := row_steps[0]) == 1:
+            return None
+        source_region, origin = get_view_source(self.offsets, self.steps, region)
+        values = _take_rows(source, source_region, np.arange(*source_region[0], abs(step)))
+        dense = replace(self, steps=tuple([(row[0] // abs(step), *row[1:]) for row in self.steps]))
+        return dense._view_source(values, (origin[0] // abs(step), *origin[1:]), region)
+
     def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
+        is_slice = _is_in_scratch(self.base) and all(sum(map(bool, row)) <= 1 for row in self.steps)
+        if is_slice and (values := self._take_scratch_rows(self.base, region)) is not None:
+            return values
         pieces = self._split_gaps(region)
         if len(pieces) > 1 or len(pieces := split_view_region(self.offsets, self.steps, region)) > 1:
             return _assemble_pieces(self, region, pieces, reader)

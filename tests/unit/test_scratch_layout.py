@@ -1,0 +1,115 @@
+"""The objects of an array in scratch, without a cluster."""
+
+import errno
+from types import SimpleNamespace
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+
+from reorder.errors import ScratchConflictError, ScratchError
+from reorder.primitives.block_store import DirectoryBlockStore
+from reorder.primitives.expressions import Source
+from reorder.primitives.payload import Payload
+from reorder.primitives.planning import ClusterShape, get_output_blocks
+from reorder.primitives.scratch_arrays import ScratchArray
+from reorder.primitives.scratch_layout import ScratchLayout
+from reorder.primitives.shuffle_levels import count_fan_out, plan_shuffle
+from reorder.primitives.stage import make_identity_axes
+from reorder.primitives.tiling import count_tiles, get_tile_elements
+from reorder.protocol.grid import (
+    get_cell_region,
+    get_chunk_counts,
+    get_region_slices,
+    make_regular_chunks,
+    unravel_index,
+)
+from reorder.protocol.version import encode_dtype
+
+
+def make_grid(shape, lengths):
+    return tuple(map(make_regular_chunks, shape, lengths))
+
+
+def write_values(array, values):
+    for index in range(count_tiles(objects := array.layout.objects)):
+        context = SimpleNamespace(
+            tile_index=unravel_index(index, get_chunk_counts(objects)), outputs=[np.empty(1)]
+        )
+        array.write_block(
+            (0,) * values.ndim, context, values[get_region_slices(get_cell_region(objects, index))]
+        )
+
+
+def create_array(directory, values, object_shape, range_shape):
+    grids = make_grid(values.shape, object_shape), make_grid(values.shape, range_shape)
+    layout = ScratchLayout(*grids, values.itemsize, has_faces=True)
+    write_values(
+        array := ScratchArray(DirectoryBlockStore(str(directory)), "a", layout, encode_dtype(values.dtype)),
+        values,
+    )
+    return array
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_any_region_and_rows_are_read(tmp_path, seed):
+    generator = np.random.default_rng(seed)
+    shape = [(9000,), (300, 150), (40, 70, 35)][seed % 3]
+    values = generator.integers(1 << 15, size=shape).astype(["i2", "c16", "M8[s]", "U5"][seed % 4])
+    array = create_array(
+        tmp_path,
+        values,
+        *[generator.integers(np.add(shape, 4) // 5, np.add(shape, 1)).tolist() for _ in range(2)],
+    )
+    for _ in range(30):
+        starts = generator.integers(shape)
+        stops = np.where(
+            generator.random(len(shape)) < 0.3, starts + 1, generator.integers(starts, shape) + 1
+        )
+        region = tuple(zip(starts.tolist(), stops.tolist(), strict=True))
+        slices, rows = get_region_slices(region), np.unique(generator.integers(shape[0], size=9))
+        np.testing.assert_array_equal(array[slices], values[slices])
+        np.testing.assert_array_equal(array.take_rows(region, rows), values[(rows, *slices[1:])])
+
+
+def test_halos_and_sparse_rows_read_little_more_than_they_select(tmp_path):
+    array = create_array(tmp_path, np.zeros((48, 192, 192), "f4"), (12, 192, 192), (48, 64, 64))
+    with patch.object(
+        DirectoryBlockStore, "read_ranges", autospec=True, side_effect=DirectoryBlockStore.read_ranges
+    ) as read:
+        nbytes = array[0:48, 63:129, 63:129].nbytes
+        nbytes += array.take_rows(((0, 48), (0, 192), (0, 192)), np.arange(0, 48, 12)).nbytes
+    assert sum(len(buffer) for call in read.call_args_list for _, _, buffer in call.args[1]) < 1.15 * nbytes
+
+
+def test_repeated_write_never_changes_an_object(tmp_path):
+    array = create_array(tmp_path, values := np.arange(100), (30,), (50,))
+    write_values(array, values)
+    with pytest.raises(ScratchConflictError):
+        write_values(array, values + 1)
+    np.testing.assert_array_equal(array[0:100,], values)
+
+
+def test_full_file_system_is_named_and_keeps_no_part_of_an_object(tmp_path):
+    with (
+        patch("os.fsync", side_effect=OSError(errno.ENOSPC, "No space left")),
+        pytest.raises(ScratchError, match="is full"),
+    ):
+        create_array(tmp_path, np.arange(100), (30,), (50,))
+    assert not [path for path in tmp_path.rglob("*") if path.is_file()]
+
+
+def test_levels_of_30_terabytes_have_large_ranges_and_short_descriptions():
+    shape = (7_200_000, 721, 1440)
+    source = Source(shape, encode_dtype(np.dtype("f4")), Payload(b""), make_grid(shape, (1, 721, 1440)))
+    cluster = ClusterShape(4096, 1 << 23, executor_bytes=2 << 30, node_count=32)
+    ranges = make_grid(shape, (shape[0], 1, 2))
+    loop, levels = plan_shuffle(cluster, source, ranges, 1 << 20, budget=4 << 40)
+    objects = get_output_blocks(loop, make_identity_axes(3), shape)
+    assert len(levels) == 3 and levels[-1] == ranges
+    for level in levels:
+        object_bytes = 4 * get_tile_elements(objects)
+        assert object_bytes <= 512 << 20
+        assert object_bytes // count_fan_out(objects, level) >= 1 << 19
+        assert sum(map(len, level)) <= 8
+        objects = level
