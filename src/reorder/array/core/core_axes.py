@@ -28,6 +28,11 @@ def check_task_size(session: Session, operation: str, nbytes: int) -> None:
         )
 
 
+def fits_in_task(session: Session, nbytes: int) -> bool:
+    """Return whether check_task_size accepts nbytes."""
+    return nbytes <= min(session.cluster_shape.executor_bytes // 2, session.max_gather_bytes)
+
+
 def is_long_axis(array: Array, length: int) -> bool:
     """Return whether length elements of array are too many for one block."""
     return length > array.session.cluster_shape.max_block_elements and not array.dtype.hasobject

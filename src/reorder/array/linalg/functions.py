@@ -12,16 +12,18 @@ from numpy.typing import NDArray
 import reorder.array.linalg.products as products
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import apply_blockwise
-from reorder.array.core.core_axes import apply_to_trailing_axes, check_task_size, is_long_axis
+from reorder.array.core.core_axes import apply_to_trailing_axes, check_task_size, fits_in_task, is_long_axis
 from reorder.array.core.creation import asarray, eye
 from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import Input, convert_input, find_session, pack_cached
 from reorder.array.elementwise.functions import store_output
+from reorder.array.linalg.gram_svd import decompose_by_gram_matrices, is_large_and_tall
 from reorder.array.linalg.norms import matrix_norm, norm, vector_norm
 from reorder.array.linalg.products import matmul, tensordot, vecdot
 from reorder.array.linalg.tall_skinny import (
     compute_reduced_svd,
     compute_triangle,
+    count_task_elements,
     decompose_tall_matrix,
     is_tall_skinny,
 )
@@ -194,15 +196,21 @@ def svd(a: Any, full_matrices: bool = True, compute_uv: bool = True, hermitian: 
     A large tall or wide matrix is factored in parallel, unless full matrices are requested.
     """
     matrices = asarray(a)
-    is_wide = is_tall_skinny(matrices.T)
-    if hermitian or (full_matrices and compute_uv) or not (is_wide or is_tall_skinny(matrices)):
+    is_wide = is_large_and_tall(matrices.T)
+    if hermitian or (full_matrices and compute_uv) or not (is_wide or is_large_and_tall(matrices)):
         return _apply_to_matrices(
             np.linalg.svd, matrices, full_matrices=full_matrices, compute_uv=compute_uv, hermitian=hermitian
         )
     tall = matrices.T if is_wide else matrices
+    dtype = _get_float_dtype(tall)
+    if not (is_tall_skinny(tall) and fits_in_task(tall.session, count_task_elements(tall) * dtype.itemsize)):
+        left, values, right = decompose_by_gram_matrices(tall, dtype)
+    elif compute_uv:
+        left, values, right = decompose_tall_matrix(tall, compute_reduced_svd)
+    else:
+        (values,) = decompose_tall_matrix(tall, np.linalg.svdvals)
     if not compute_uv:
-        return decompose_tall_matrix(tall, np.linalg.svdvals)[0]
-    left, values, right = decompose_tall_matrix(tall, compute_reduced_svd)
+        return values
     factors = (right.T, values, left.T) if is_wide else (left, values, right)
     return _probe_function(np.linalg.svd, (1, 1), matrices.dtype)._make(factors)
 

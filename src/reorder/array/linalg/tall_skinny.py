@@ -38,6 +38,23 @@ def is_tall_skinny(matrix: Array) -> bool:
     )
 
 
+def _choose_group_rows(matrix: Array) -> int:
+    cluster, (row_count, column_count) = matrix.session.cluster_shape, matrix.shape
+    group_rows = min(
+        cluster.max_block_elements // (QR_COPY_FACTOR * column_count), row_count // cluster.executor_count
+    )
+    # Smaller groups than these would only make the stack of their triangles the largest task.
+    balanced_rows = min(isqrt(row_count * column_count), cluster.max_block_elements // (2 * column_count))
+    return max(group_rows, balanced_rows, MIN_GROUP_ASPECT_RATIO * column_count)
+
+
+def count_task_elements(matrix: Array) -> int:
+    """Return the size of the largest matrix of a task: the stacked triangles or the last group."""
+    (row_count, column_count), group_rows = matrix.shape, _choose_group_rows(matrix)
+    group_count, remainder = divmod(row_count, group_rows)
+    return max(group_count * column_count, group_rows + remainder) * column_count
+
+
 def compute_triangle(matrix: NDArray[Any]) -> Any:
     return np.linalg.qr(matrix, "r")
 
@@ -58,18 +75,11 @@ def decompose_tall_matrix(matrix: Array, function: Callable[..., Any]) -> list[A
     has_vectors = isinstance(probe, tuple)
     probes = probe if has_vectors else (probe,)
     dtype = compute_triangle(np.empty((0, 1, 1), matrix.dtype)).dtype
-    cluster = session.cluster_shape
-    group_rows = min(
-        cluster.max_block_elements // (QR_COPY_FACTOR * column_count), row_count // cluster.executor_count
-    )
-    # Smaller groups than these would only make the stack of their triangles the largest task.
-    balanced_rows = min(isqrt(row_count * column_count), cluster.max_block_elements // (2 * column_count))
-    group_rows = max(group_rows, balanced_rows, MIN_GROUP_ASPECT_RATIO * column_count)
+    group_rows = _choose_group_rows(matrix)
     group_count, remainder = divmod(row_count, group_rows)
     tiles = (merge_runs([(group_rows, group_count - 1), (group_rows + remainder, 1)]),)
     stack_shape = (get_chunk_counts(tiles)[0] * column_count, column_count)
-    largest_row_count = max(stack_shape[0], group_rows + remainder)
-    check_task_size(session, "the decomposition", largest_row_count * column_count * dtype.itemsize)
+    check_task_size(session, "the decomposition", count_task_elements(matrix) * dtype.itemsize)
     row_axes, stack_axes = (AxisMap(0), None), (AxisMap(0, ((column_count, group_count),)), None)
     vector_spec = OutputSpec(matrix.shape, dtype, row_axes)
     with session.begin_launch(
