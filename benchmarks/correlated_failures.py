@@ -1,8 +1,8 @@
 """F1 and F4: a range of hosts is killed, or a quarter of the hosts is preempted, while launches run.
 
 domain: one eighth of the hosts, with consecutive names, is killed at once.
-notice: a random quarter gets SIGTERM. The first round measures the drain; each later one kills the hosts
-after --notice-fraction of that time. Every element is checked after each round, which has its own cluster.
+notice: a random quarter gets SIGTERM. Two rounds measure the drain; each later one kills the hosts after
+--notice-fraction of the shorter time. Every element is checked after each round, which has its own cluster.
 """
 
 import os
@@ -11,6 +11,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from math import inf
+from threading import Event
 from typing import Any
 
 import click
@@ -19,11 +20,15 @@ import reorder as ro
 from benchmarks.harness import faults, workloads
 from benchmarks.harness.report import print_line
 
-TILE_SHAPE = (512, 512)
-TILE_MIB = 2
+TILE_SHAPE = (128, 256)
+TILES_PER_MIB = 4
+SHARDS_PER_HOST = 8
+"""The large array has a block in each, or it could miss the shards that are lost."""
 
 
-def inject_fault(cluster: ro.LocalCluster, indices: list[int], notice_seconds: float) -> dict[str, float]:
+def inject_fault(
+    cluster: ro.LocalCluster, indices: list[int], notice_seconds: float, is_lost: Event
+) -> dict[str, float]:
     """Return the seconds until the nodes have left, and until every shard has its copies again."""
     time.sleep(0.5)
     start, member_count = time.perf_counter(), cluster.node_count - len(indices)
@@ -34,7 +39,9 @@ def inject_fault(cluster: ro.LocalCluster, indices: list[int], notice_seconds: f
         cluster.launcher.kill_servers([cluster.node_directories[index].name for index in indices])
     faults.wait_until(cluster, lambda status: len(status.members) == member_count, "the departure")
     departure_seconds = time.perf_counter() - start
-    faults.wait_until(cluster, lambda status: not status.repairing_shard_count, "the repair")
+    faults.wait_until(
+        cluster, lambda status: is_lost.is_set() or not status.repairing_shard_count, "the repair"
+    )
     return {"departure_seconds": departure_seconds, "repair_seconds": time.perf_counter() - start}
 
 
@@ -44,22 +51,24 @@ def run_round(
     options: dict[str, Any] = {"hosts": host_count, "executors_per_node": 1, "failure_timeout": 15}
     with (
         ro.LocalCluster(host_count, f"{256 + 4 * mib_per_host}MiB", **options) as cluster,
-        ro.connect(cluster) as client,
+        ro.connect(cluster, max_block_elements=(mib_per_host << 20) // (2 * 8 * SHARDS_PER_HOST)) as client,
         ThreadPoolExecutor(1) as executor,
     ):
-        large = workloads.create_array(host_count * mib_per_host // (2 * TILE_MIB), TILE_SHAPE).persist()
+        large = workloads.create_array(host_count * mib_per_host // 2 * TILES_PER_MIB, TILE_SHAPE).persist()
         small, launch_count = workloads.create_array(8 * host_count), 0
         client.sync()
-        future = executor.submit(inject_fault, cluster, indices, notice_seconds)
+        future = executor.submit(inject_fault, cluster, indices, notice_seconds, is_lost := Event())
         try:
             while not future.done():
                 small = workloads.map_tiles(workloads.increment_tile, small)
                 launch_count += 1
                 client.sync()
+                if launch_count % 16 == 0:  # The repair of a lost block never ends.
+                    workloads.check_increments(large, 0)
             workloads.check_increments(small, launch_count)
             workloads.check_increments(large, 0)
         except ro.DataLostError:
-            cluster.close()
+            is_lost.set()
             return {"outcome": "DataLostError"}
         return {"outcome": "correct", "launch_count": launch_count, **future.result()}
 
@@ -71,16 +80,17 @@ def run_round(
 @click.option("--rounds", "round_count", type=click.IntRange(min=1), default=3, show_default=True)
 @click.option("--notice-fraction", type=click.FloatRange(min=0), default=0.5, show_default=True)
 def main(kind: str, host_count: int, mib_per_host: int, round_count: int, notice_fraction: float) -> None:
-    generator, notice_seconds = random.Random(0), inf if kind == "notice" else 0.0
-    for _ in range(round_count + (kind == "notice")):
+    generator, drain_times = random.Random(0), []
+    for number in range(-2 if kind == "notice" else 0, round_count):
+        notice_seconds = inf if number < 0 else notice_fraction * min(drain_times, default=0.0)
         start = generator.randrange(host_count - host_count // 8)
         indices = list(range(start, start + host_count // 8))
         if kind == "notice":
             indices = sorted(generator.sample(range(host_count), host_count // 4))
         result = run_round(host_count, mib_per_host, indices, notice_seconds)
         print_line(f"hosts={indices} notice_seconds={notice_seconds:.2f} {result}")
-        if notice_seconds == inf:
-            notice_seconds = notice_fraction * result["departure_seconds"]
+        if number < 0:
+            drain_times.append(result["departure_seconds"])
 
 
 if __name__ == "__main__":

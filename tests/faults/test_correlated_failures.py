@@ -1,7 +1,10 @@
 """Several hosts fail or get notice at once, on real processes and while launches run."""
 
 import os
+import re
 import signal
+import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -63,3 +66,29 @@ def test_hosts_that_have_both_copies_hand_them_over(racks):
 def test_invalid_failure_domains_are_refused(domains):
     with pytest.raises(ValueError, match=r"failure_domains=.* must map host labels"):
         ro.LocalCluster(2, hosts=2, failure_domains=domains)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_data_lost_error_names_the_line_the_slices_and_the_hosts(is_restarted):
+    with (
+        ro.LocalCluster(4, "256MiB", executors_per_node=1, hosts=4) as cluster,
+        ro.connect(cluster, min_block_elements=1, max_block_elements=1, data_loss_timeout=0.5) as client,
+    ):
+        array, lineno = ro.asarray(np.arange(32), chunks=1).persist(), sys._getframe().f_lineno
+        client.sync()
+        view, version = array.session.channel.view, array.get_expression().version
+        lost_blocks = [
+            block for block in range(32) if {*view.get_block_shard(version, block).holders} == {0, 1}
+        ]
+        cluster.launcher.kill_servers(["node-0", "node-1"])
+        for index in (0, 1) if is_restarted else ():
+            cluster.restart_node(index, wipe=True)
+        for use_array in (array.compute, lambda: array.sum().item()):
+            with pytest.raises(
+                ro.DataLostError, match=rf"array from \S*{Path(__file__).name}:{lineno} has lost"
+            ) as info:
+                use_array()
+            slices = re.findall(r"\[(\d+):(\d+)\]", message := str(info.value))
+            blocks = sorted(block for start, stop in slices for block in range(int(start), int(stop)))
+            assert (blocks and set(blocks) <= set(lost_blocks)) if is_restarted else blocks == lost_blocks
+            assert ("holders on host-0, host-1" if is_restarted else "nodes of host-0, host-1, or") in message

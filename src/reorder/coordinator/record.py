@@ -111,6 +111,8 @@ class Record(Struct):
     """A leader has kept this record in a data directory."""
     is_data_persistent: bool = False
     """So has a member its blocks, at some time, so the committed data must outlast a stop."""
+    absent_hosts: dict[str, str] = field(default_factory=dict)
+    """By node id, of the former holders that are not members. Releases up to 0.4 did not record them."""
 
     def resolve_settings(self, settings: ClusterSettings) -> ClusterSettings:
         """Return the settings for a leader that was started with settings."""
@@ -226,6 +228,13 @@ class Record(Struct):
             Shard(
                 tuple([indices[node_id] for node_id in shard.holders]),
                 tuple([indices[node_id] for node_id in shard.former_holders if node_id in indices]),
+                tuple(
+                    [
+                        self.absent_hosts.get(item, item)
+                        for item in shard.former_holders
+                        if item not in indices
+                    ]
+                ),
             )
             for shard in self.shards
         ]
@@ -290,6 +299,7 @@ class Record(Struct):
         self.eviction_count += len(set(command.evicted_ids).difference(self.draining_ids))
         self.shards_per_executor = command.shards_per_executor
         self.draining_ids = command.draining_ids
+        self.absent_hosts |= {node_id: self.members[node_id].host for node_id in command.evicted_ids}
         self.members = self._get_next_members(command.evicted_ids, command.joined_members)
         self.failure_timeout = command.failure_timeout
         self.has_data_directory = command.has_data_directory
@@ -299,3 +309,8 @@ class Record(Struct):
         self.dispatch_level = reduce(intersect_levels, levels, self.dispatch_level)
         for number, shard in sorted(command.changed_shards.items()):
             self.shards[number : number + 1] = [shard]
+        if self.absent_hosts:
+            absent_ids = {
+                item for shard in self.shards for item in shard.former_holders
+            } - self.members.keys()
+            self.absent_hosts = {item: host for item, host in self.absent_hosts.items() if item in absent_ids}

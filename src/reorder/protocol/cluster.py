@@ -67,6 +67,8 @@ class Shard(Struct, frozen=True, array_like=True, gc=False):
     """The primary, which runs the shard's tasks, and then the backups."""
     former_holders: tuple[int, ...] = ()
     """Members that may have committed blocks which the holders have not yet copied."""
+    absent_hosts: tuple[str, ...] = ()
+    """One for each former holder that is not a member."""
 
 
 class Binding(Struct, frozen=True, array_like=True):

@@ -293,7 +293,7 @@ class DriverCore:
         if recovery.have_predictions_expired:
             window.discard_predictions()
         if reader.lost_block is not None and recovery.has_data_loss_timed_out:
-            message = f"no member holds block {reader.lost_block} of the array; retry when a holder returns"
+            message = f"no member holds block {reader.lost_block[1]} of version {reader.lost_block[0]}"
             self._requests.fail_reads(DataLostError(message))
             self.tables.snapshot.record_loss(self.tables.committed)
         if recovery.has_stall_timed_out and self.committer.is_idle:

@@ -92,7 +92,7 @@ class BlockReader:
         self._transfers: dict[RequestId, _PartTransfer] = {}
         self._last_request_id = RequestId(0)
         self.request: ReadRequest | None = None
-        self.lost_block: int | None = None
+        self.lost_block: BlockKey | None = None
 
     def send_pulls(self, request: ReadRequest, dispatcher: Dispatcher) -> None:
         self.cancel_pulls()
@@ -120,7 +120,7 @@ class BlockReader:
             transfer.set_first_owner(sources[0])
             self._send_pull(self._transfers.pop(answer.request_id), sources[0])
         else:
-            self.lost_block = transfer.key[1]
+            self.lost_block = (transfer.request.versions[transfer.key[0]].id, transfer.key[1])
 
     def cancel_pulls(self) -> None:
         for transfer in self._transfers.values():

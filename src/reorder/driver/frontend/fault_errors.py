@@ -5,6 +5,7 @@ import copy
 from reorder.driver.entry import UNKNOWN_DIGEST, Entry, Failure
 from reorder.driver.frontend.failed_launch import FailedLaunch, is_same_stage
 from reorder.driver.frontend.faults import Fault, describe_fault, describe_line, locate_tile, make_fault
+from reorder.driver.frontend.lost_blocks import explain_loss
 from reorder.driver.launch import Origin
 from reorder.errors import (
     ClusterError,
@@ -16,6 +17,7 @@ from reorder.errors import (
 )
 from reorder.primitives.exceptions import break_reference_cycles, decode_exception, decode_task_output
 from reorder.primitives.kernel_results import BLOCK_ERROR_ATTRIBUTE, DtypeMismatchError
+from reorder.protocol.cluster import View
 from reorder.protocol.messages import FaultKind, TaskFault
 
 _CLUSTER_ERRORS: dict[FaultKind, tuple[type[ClusterError], str]] = {
@@ -28,7 +30,7 @@ _CLUSTER_ERRORS: dict[FaultKind, tuple[type[ClusterError], str]] = {
 DEBUGGING_HINT = "To debug: ro.get_fault().rerun_task(), .find_failures() and .output"
 
 
-def build_error(failure: Failure, next_origin: Origin) -> tuple[BaseException, Fault]:
+def build_error(failure: Failure, next_origin: Origin, view: View | None) -> tuple[BaseException, Fault]:
     """Return the exception for failure. next_origin stands in if no launch was rolled back."""
     entry, cause = failure.entry, failure.cause
     first_origin = entry.origin if entry is not None and entry.origin is not None else next_origin
@@ -37,6 +39,8 @@ def build_error(failure: Failure, next_origin: Origin) -> tuple[BaseException, F
     else:
         error = copy.copy(cause) if isinstance(cause, Exception) else ClusterError()
         fault = make_fault(error, first_origin)
+    if explain_loss(error, view, failure.table.values()):
+        fault.message = str(error)
     lines = [describe_fault(fault), f"Arrays are as they were before launch {first_origin.launch_index}."]
     if line := first_origin.program_line:
         lines.insert(1, f"Called from {describe_line(*line)}")

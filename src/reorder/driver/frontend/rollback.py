@@ -24,7 +24,7 @@ def roll_back(
     undoes_returned_launch = next_origin.launch_index <= queue.launch_count
     if undoes_returned_launch and not isinstance(failure.cause, LaunchCancelledError):
         queue.channel.wait_for_stale_effects()  # An interrupt of this long wait leaves failure pending.
-    error, fault = build_error(failure, next_origin)
+    error, fault = build_error(failure, next_origin, queue.channel.view)
     reason = (
         f"it was rolled back by {fault.error_type} in {describe_launch(origin)}" if origin else fault.message
     )

@@ -9,6 +9,7 @@ from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.driver.entry import Entry, EntryState
 from reorder.driver.frontend.error_delivery import ErrorDelivery
 from reorder.driver.frontend.faults import FaultHistory
+from reorder.driver.frontend.lost_blocks import explain_loss
 from reorder.driver.frontend.rollback import roll_back
 from reorder.driver.frontend.submission import LaunchQueue
 from reorder.errors import ClusterError, LaunchCancelledError
@@ -99,6 +100,8 @@ class Waiter:
             raise
         queue.output_release.release_outputs()
         if request.error is not None:
+            values = (register.get_value() for register in queue.registers.get_registers())
+            explain_loss(request.error, channel.view, values)
             # Raising the original would form a reference cycle that keeps the caller's arrays alive.
             raise copy.copy(request.error)
 
