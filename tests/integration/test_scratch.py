@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import reorder as ro
+from reorder.driver.frontend.scratch_collector import ScratchCollector
 from reorder.primitives import shuffle_levels
 from tests.capacity_support import (
     SERIES_CHUNKS,
@@ -199,3 +200,52 @@ def test_result_that_fits_does_not_use_scratch(shared_cluster, tmp_path):
         result = open_archive(tmp_path).rechunk(SERIES_CHUNKS).map_blocks(np.negative)
         np.testing.assert_array_equal(result, -VALUES)
         assert list_scratch_arrays(tmp_path) == []
+
+
+@pytest.fixture
+def created_names(monkeypatch):
+    names, create_name = [], ScratchCollector.create_name
+    monkeypatch.setattr(
+        ScratchCollector, "create_name", lambda self: names.append(create_name(self)) or names[-1]
+    )
+    monkeypatch.setattr("reorder.driver.runahead.controller.LOOKAHEAD_SECONDS", 60)
+    return names
+
+
+def add_constant(tile, constant, block_id):
+    if constant < 0 and block_id == (0, 3, 1):
+        raise KeyError("negative constant")
+    if block_id == (0, 0, 0):
+        print("adding", constant)
+    return tile + constant
+
+
+@pytest.mark.parametrize(("keeps_results", "array_count"), [(False, 2), (True, 5)])
+def test_loop_writes_only_the_results_that_it_keeps(
+    shared_cluster, tmp_path, created_names, capsys, keeps_results, array_count
+):
+    with connect_with_scratch(shared_cluster, tmp_path) as client:
+        result, kept = open_archive(tmp_path).rechunk(SERIES_CHUNKS), []
+        for constant in range(4):
+            result = result.map_blocks(add_constant, constant=constant, dtype=float)
+            kept += [result] * keeps_results
+        total = result.sum()
+        np.testing.assert_array_equal(result, VALUES + 1 + 2 + 3)
+        np.testing.assert_allclose(total, (VALUES + 6).sum())
+        assert (len(created_names), count_recomputed_tiles(client)) == (array_count, 0)
+        assert capsys.readouterr().out == "".join(f"adding {constant}\n" for constant in range(4))
+        wait_until(lambda: len(list_scratch_arrays(tmp_path)) == max(1, len(kept)))
+
+
+def test_error_inside_a_loop_is_raised_at_its_iteration(shared_cluster, tmp_path, created_names):
+    with connect_with_scratch(shared_cluster, tmp_path):
+        result, failed_constants = open_archive(tmp_path).rechunk(SERIES_CHUNKS), []
+        for constant in (1, 2, -1, 3, 4):
+            try:
+                result = result.map_blocks(add_constant, constant=constant, dtype=float)
+            except KeyError as error:
+                failed_constants.append((constant, ro.get_fault(error).tile_index))
+        result.sum()
+        assert failed_constants == [(-1, (0, 3, 1))]
+        np.testing.assert_array_equal(result, VALUES + 1 + 2 + 3 + 4)
+        wait_until(lambda: len(list_scratch_arrays(tmp_path)) == 1)

@@ -13,7 +13,9 @@ from reorder.array.core.scratch_results import (
     can_retry_in_scratch,
     export_unfit_result,
     should_prefer_scratch,
+    try_forwarding,
 )
+from reorder.driver.frontend.forwarding import NotForwardedError
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.errors import ScratchConflictError, UnrepeatableResultError
 from reorder.primitives.expressions import Expression
@@ -49,6 +51,8 @@ def launch_stage(
                         retention is Retention.DIGESTS and can_retry_in_scratch(launch)
                     )
                 return _add_stage(launch, plan, kernel, retention, stage_options)
+        except NotForwardedError:
+            retention, can_store_instead = Retention.VALUES, False
         except UnrepeatableResultError:
             if not can_store_instead:
                 raise
@@ -61,7 +65,7 @@ def launch_stage(
 def _choose_retention(launch: Launch, kernel: Payload, plan: StagePlan) -> Retention:
     """Values that cannot be stored go to scratch, if there is one."""
     nbytes = count_output_bytes(plan[2])
-    if not launch.fallible or should_prefer_scratch(launch, nbytes):
+    if not launch.fallible or (should_prefer_scratch(launch, nbytes) and not try_forwarding(launch)):
         return Retention.VALUES
     return choose_retention(launch, kernel, plan[0], plan[1], nbytes)
 

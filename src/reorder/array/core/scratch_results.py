@@ -21,6 +21,18 @@ def should_prefer_scratch(launch: Launch, nbytes: int) -> bool:
     return not session.result_cache.can_hold(nbytes)
 
 
+def try_forwarding(launch: Launch) -> bool:
+    """Return whether to describe launch with digests, so that it can share a pass with the next functions.
+
+    Unless it does, leaving its `with` block raises NotForwardedError.
+    """
+    session = _get_session(launch)
+    if session.mode != "precise" or session.runahead is None:
+        return False
+    session.forwarder.exported_origin = launch.origin
+    return True
+
+
 def can_retry_in_scratch(launch: Launch) -> bool:
     """In deferred mode, an error that reaches the line of launch belongs to an earlier one."""
     return _get_session(launch).scratch.is_enabled and launch.session.mode == "precise"

@@ -9,7 +9,9 @@ See journal/decisions/recomputed-results.md.
 
 from collections import deque
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from typing import Any, NamedTuple, Protocol
+from weakref import ref
 
 import numpy as np
 from msgspec.structs import replace
@@ -55,6 +57,10 @@ MAX_FAILED_PRODUCERS = 64
 _decode_plan = make_decoder(LaunchPlan)
 
 
+class NotForwardedError(Exception):
+    """The launch of Forwarder.exported_origin has not been submitted, and must store its values by itself."""
+
+
 class ForwardingSession(LaunchSink, Protocol):
     """The part of a session that a Forwarder uses."""
 
@@ -70,6 +76,8 @@ class ForwardingSession(LaunchSink, Protocol):
 
     def create_entry(self, launch: Launch, record: LogRecord) -> Entry: ...
 
+    def export_result(self, launch: Launch) -> AbstractContextManager[bool]: ...
+
 
 class _Result(NamedTuple):
     """What a launch adopts."""
@@ -80,6 +88,8 @@ class _Result(NamedTuple):
     outputs: list[tuple[str, Any]]
     cache_items: Sequence[CacheItem] = ()
     """Of a producer: its values, as far as the pass has cached them."""
+    exported: Register | None = None
+    """Of the last producer of a pass: its values in scratch, which it adopts in place of digests."""
 
 
 class _HeldLaunch(NamedTuple):
@@ -96,14 +106,16 @@ class Forwarder:
         """The key and the result of each launch that is expected next."""
         self._failed_calls: deque[int] = deque(maxlen=MAX_FAILED_PRODUCERS)
         """The retry of one of these runs alone, so that it adopts the tiles that had finished."""
-        self._lookahead_count = 0
-        """In the fork: the producers so far."""
+        self._lookahead_registers: list[list[ref[Register]]] = []
+        """In the fork: the results of each producer so far."""
+        self.exported_origin: Origin | None = None
+        """Of a producer whose values belong in scratch, unless only later producers read them."""
         self.forwarded_count = 0
 
     @property
     def awaits_consumer(self) -> bool:
         """Whether a wait for earlier launches would prevent their forwarding."""
-        return bool(self._lookahead_count or self._get_held_launches())
+        return bool(self._lookahead_registers or self._get_held_launches())
 
     def _get_held_launches(self) -> list[_HeldLaunch]:
         if self._held and not any(record is self._held[0].record for record in self._session.queue.batch):
@@ -120,7 +132,7 @@ class Forwarder:
         queue, is_producer = self._session.queue, any(stage.digested for stage in launch.stages)
         if not (is_producer or self._predicted or self.awaits_consumer):
             return False
-        if queue.is_predicting and not self._lookahead_count:
+        if queue.is_predicting and not self._lookahead_registers:
             queue.stop_runahead("sync point")
         nbytes = sum(map(len, set(record.large_payloads))) + sum(
             item.nbytes for item in launch.uploads.values()
@@ -130,7 +142,7 @@ class Forwarder:
             record.properties.has_side_effects or caller.has_error_handler
         ):
             plan = make_launch_plan(launch, [item.environment for item in record.stages])
-        if self._lookahead_count:
+        if self._lookahead_registers:
             self._continue_lookahead(launch, None if record.properties.stages_files else plan)
             return True
         if self._predicted and (plan is None or self._predicted[0][0] != plan.compute_key()):
@@ -146,6 +158,8 @@ class Forwarder:
             result = self._predicted.popleft()[1] if self._predicted else None
         if result is not None:
             self._adopt_result(launch, record, result)
+        elif is_producer and launch.origin is self.exported_origin:
+            raise NotForwardedError
         return result is not None
 
     # Deferred mode
@@ -211,7 +225,7 @@ class Forwarder:
         first_runs = [FirstRun(False, index > 0) for index, item in enumerate(plans) if item.digest_stage]
         keys = [item.compute_key() for item in plans]
         results = self._run_pass(launch.origin, plans, first_runs, False, caller)
-        self._predicted = deque(zip(keys, results, strict=True) if any(results) else ())
+        self._predicted = deque(zip(keys, results, strict=False) if any(results) else ())
         return False
 
     def _continue_lookahead(self, launch: Launch, plan: LaunchPlan | None) -> None:
@@ -219,9 +233,11 @@ class Forwarder:
         queue = self._session.queue
         assert queue.runahead is not None
         if plan is not None:
+            results = enumerate(self._lookahead_registers)
+            plan.dead_indices = [index for index, items in results if not any(item() for item in items)]
             queue.runahead.send_message(encode_inline(plan))
-        self._lookahead_count += 1
-        if plan is None or plan.digest_stage is None or self._lookahead_count == MAX_PRODUCERS:
+        self._lookahead_registers.append([ref(register) for register, _ in launch.writes])
+        if plan is None or plan.digest_stage is None or len(self._lookahead_registers) == MAX_PRODUCERS:
             queue.stop_runahead("sync point")
         queue.add_safe_launch(launch.origin, launch.writes, LogRecord(launch.origin, (), ()))
 
@@ -237,7 +253,12 @@ class Forwarder:
     ) -> list[_Result | None]:
         """Return the result of each of plans that the pass has computed."""
         session, results = self._session, list[_Result | None]([None] * len(plans))
-        if len(plans) > len(first_runs) and 2 * count_peak_bytes(plans[-1].stages) > session.get_free_bytes():
+        is_exported = origin is self.exported_origin
+        if (
+            not is_exported
+            and len(plans) > len(first_runs)
+            and 2 * count_peak_bytes(plans[-1].stages) > session.get_free_bytes()
+        ):
             plans = plans[:-1]
         pending = {
             output.version
@@ -252,26 +273,30 @@ class Forwarder:
         }
         live.update(version for plan in plans[:1] for item in plan.results for version in get_versions(item))
         live -= pending | {output.version for stage in plans[0].stages for output in stage.outputs}
-        forwarded = ForwardingPlanner(plans, first_runs, live, session.allocate_temporary_serial).plan_pass(
-            is_writer
-        )
+        planner = ForwardingPlanner(plans, first_runs, live, session.allocate_temporary_serial)
+        forwarded = planner.plan_export() if is_exported else planner.plan_pass(is_writer)
         if forwarded is None or any(
             _identify_call(plans[index]) in self._failed_calls for index in forwarded.producers.values()
         ):
             return results
         launch, registers = self._describe_pass(origin, forwarded, is_writer and forwarded.has_results)
         may_stall = len(first_runs) > 1 or any(stage.per_tile for stage in launch.stages)
-        session.add_passes(launch, caller)
-        record = make_log_record(launch, caller)
-        environments = {
-            id(stage.kernel): item
-            for stage, item in zip(forwarded.consumer.stages, forwarded.consumer.environments, strict=True)
-        }
-        for item in (*record.stages, *(launch.cache_plan.records if launch.cache_plan else ())):
-            item.environment = environments.get(id(item.stage.kernel), forwarded.consumer.environments[0])
-            item.warning_state = None
-        cache_items = session.result_cache.take_forwarded_items()
-        outputs = self._run_unseen_launch(launch, record, may_stall)
+        with session.export_result(launch) if is_exported else nullcontext(True) as is_planned:
+            if not is_planned:
+                return results
+            session.add_passes(launch, caller)
+            record = make_log_record(launch, caller)
+            environments = {
+                id(stage.kernel): item
+                for stage, item in zip(
+                    forwarded.consumer.stages, forwarded.consumer.environments, strict=True
+                )
+            }
+            for item in (*record.stages, *(launch.cache_plan.records if launch.cache_plan else ())):
+                item.environment = environments.get(id(item.stage.kernel), forwarded.consumer.environments[0])
+                item.warning_state = None
+            cache_items = session.result_cache.take_forwarded_items()
+            outputs = self._run_unseen_launch(launch, record, may_stall)
         shapes = {
             int(output.version.serial): output.version.shape
             for plan in plans
@@ -290,6 +315,10 @@ class Forwarder:
         own_outputs = [(item.channel, item.text) for item in outputs if item.channel != RECORDED_CHANNEL]
         if forwarded.has_results:
             results[-1] = _Result(None, registers, own_outputs)
+        elif is_exported and (last := results[index := max(forwarded.producers.values())]):
+            (register,) = registers.values()
+            results[index] = _Result(None, {}, last.outputs + own_outputs, exported=register)
+            return results[: index + 1]
         elif last := results[len(first_runs) - 1]:
             last.outputs.extend(own_outputs)
         return results
@@ -342,8 +371,9 @@ class Forwarder:
         def find_value(version: Any) -> Any:
             return (register := result.registers.get(version.serial)) and register.get_value().expression
 
+        exported = result.exported and result.exported.get_value().expression
         writes = [
-            (register, value.replace_expression(replace_versions(value.expression, find_value)))
+            (register, value.replace_expression(exported or replace_versions(value.expression, find_value)))
             for register, value in launch.writes
         ]
         adopted = _make_adopted_record(record, launch.stages, result)

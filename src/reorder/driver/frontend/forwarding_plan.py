@@ -7,6 +7,7 @@ verifying them, so its own stage need not run. Versions are named by serial, sin
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from hashlib import blake2b
+from itertools import count
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -27,6 +28,7 @@ from reorder.primitives.expressions import (
     iterate_leaves,
 )
 from reorder.primitives.payload import pack_importable
+from reorder.primitives.planning import get_output_blocks
 from reorder.primitives.recomputation import (
     DIGEST_DTYPE,
     FirstRun,
@@ -52,6 +54,8 @@ class LaunchPlan(Struct, array_like=True):
     uploads: dict[int, bytes]
     results: list[Expression]
     """The values that it writes to registers."""
+    dead_indices: list[int] = []
+    """Of a predicted launch: the earlier producers of its fork whose arrays the program has dropped."""
 
     @property
     def digest_stage(self) -> Stage | None:
@@ -98,6 +102,17 @@ class ForwardedPass(NamedTuple):
     """The index of each launch that the pass replaces, by the serial of its digests."""
 
 
+def _make_evaluation(producer: LaunchPlan) -> LaunchPlan:
+    """Return a launch that evaluates the first result of producer, and discards it."""
+    stage, first = producer.digest_stage, producer.environments[0]
+    assert stage is not None and stage.digested
+    operand = Operand(producer.results[0], stage.digested[0].axes)
+    environment = Environment(working_directory=first.working_directory, setups=first.setups)
+    return LaunchPlan(
+        [Stage(stage.loop, (operand,), (), pack_importable(discard_values))], [environment], {}, []
+    )
+
+
 class ForwardingPlanner:
     def __init__(
         self,
@@ -137,18 +152,28 @@ class ForwardingPlanner:
                 and (plan := self._rewrite_plan(consumer, covered, is_unconfined))
             ):
                 return ForwardedPass(*plan, True, covered)
-        last = self._plans[producer_count - 1]
-        node, stage = last.results[0], last.digest_stage
-        assert stage is not None and stage.digested
-        stages = [
-            Stage(stage.loop, (Operand(node, stage.digested[0].axes),), (), pack_importable(discard_values))
-        ]
-        covered = self._find_covered_producers(stages)
-        first = last.environments[0]
-        environment = Environment(working_directory=first.working_directory, setups=first.setups)
-        consumer = LaunchPlan(stages, [environment], {}, [])
+        consumer = _make_evaluation(self._plans[producer_count - 1])
+        covered = self._find_covered_producers(consumer.stages)
         if len(covered) > 1 and (plan := self._rewrite_plan(consumer, covered, False)):
             return ForwardedPass(*plan, False, covered)
+        return None
+
+    def plan_export(self) -> ForwardedPass | None:
+        """Return the pass that stores the end of the longest chain whose other results are dropped."""
+        dead_indices = self._plans[-1].dead_indices
+        chain_length = next(index for index in count() if index not in dead_indices) + 1
+        for index in range(min(chain_length, len(self._first_runs)) - 1, 0, -1):
+            if len((last := self._plans[index]).results) > 1:
+                continue  # Each result would run the function by itself.
+            consumer, node = _make_evaluation(last), last.results[0]
+            (stage,) = consumer.stages
+            axes = stage.operands[0].axes
+            blocks = get_output_blocks(stage.loop, axes, node.shape)
+            version = Version(self._allocate_serial(), encode_dtype(node.dtype), blocks, stage.loop.placement)
+            stage.kernel, stage.outputs, consumer.results = None, (Output(version, axes),), [Stored(version)]
+            covered = self._find_covered_producers(consumer.stages)
+            if len(covered) == index + 1 and (plan := self._rewrite_plan(consumer, covered, False)):
+                return ForwardedPass(*plan, False, covered)
         return None
 
     def _find_covered_producers(self, stages: Sequence[Stage]) -> dict[int, int]:

@@ -5,6 +5,7 @@ import secrets
 from _thread import RLock
 from abc import abstractmethod
 from collections.abc import Callable, Hashable, Sequence
+from contextlib import AbstractContextManager
 from functools import partial
 from typing import Any
 from weakref import ref
@@ -144,6 +145,9 @@ class FrontEnd:
 
     @abstractmethod
     def leave_deferred_block(self) -> None: ...
+
+    @abstractmethod
+    def export_result(self, launch: Launch) -> AbstractContextManager[bool]: ...
 
     def allocate_serial(self) -> VersionSerial:
         self._serial += 1

@@ -2,7 +2,7 @@
 
 from _thread import RLock
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from operator import setitem
 from typing import Any, TypeVar
@@ -108,6 +108,13 @@ class Session(FrontEnd):
                 super().exit_launch(launch, None)
         else:
             super().exit_launch(launch, error_type)
+
+    @contextmanager
+    def export_result(self, launch: Launch) -> Iterator[bool]:
+        """Surround the run of a forwarded pass. Yield whether its result goes to scratch."""
+        is_exported = self.scratch.export_stage(launch)
+        with self.scratch.plan_launch(launch) if is_exported else nullcontext():
+            yield is_exported
 
     def add_passes(self, launch: Launch, caller: CallerState) -> bool:
         return not self.scratch.has_planned(launch) and super().add_passes(launch, caller)
