@@ -185,15 +185,17 @@ def serve_peer(**parameters: Any) -> AbstractContextManager[Callable[[str], Run]
     generated = GeneratedArchive(tuple(options.shape))
     inputs = generated.make_inputs(tuple(options.tile_shape))
     spill_directory = options.disk_directory or (options.scratch if options.scratch != "s3" else None)
+    worker_count = options.core_count // options.dask_thread_count
     has_disk = bool(options.disk_directory or options.scratch)
 
     def start_cluster() -> AbstractContextManager[Any]:
         return start_peer(
             "dask",
             options.core_count,
-            memory_limit=int(options.memory_ratio * options.data_bytes / options.core_count),
-            disk_limit=0 if has_disk else DISKLESS_LIMIT_BYTES * options.host_count // options.core_count,
+            memory_limit=int(options.memory_ratio * options.data_bytes / worker_count),
+            disk_limit=0 if has_disk else DISKLESS_LIMIT_BYTES * options.host_count // worker_count,
             local_directory=spill_directory,
+            thread_count=options.dask_thread_count,
         )
 
     def run_on_cluster(peer: Any, variant: str, archive: Any, output: Any) -> Run:
@@ -264,6 +266,9 @@ DIRECTORY = click.Path(exists=True, file_okay=False, resolve_path=True)
 )
 @click.option(
     "--dask", "dask_variants", type=click.Choice(DASK_VARIANTS), multiple=True, default=DASK_VARIANTS
+)
+@click.option(
+    "--dask-threads", "dask_thread_count", type=click.IntRange(min=1), default=1, help="Per worker."
 )
 @click.option("--sync-steps", is_flag=True, help="Commit after each step, which makes its time exact.")
 @click.option("--timeout", "timeout_seconds", type=click.IntRange(1, 1100), default=300, help="For one run.")

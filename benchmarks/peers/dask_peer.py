@@ -37,7 +37,11 @@ WORKER_OPTIONS = ["--nthreads", "1", "--no-nanny", "--memory-limit", "0"]
 
 @contextmanager
 def start_peer(
-    core_count: int, memory_limit: int = 0, disk_limit: int = 0, local_directory: str | None = None
+    core_count: int,
+    memory_limit: int = 0,
+    disk_limit: int = 0,
+    local_directory: str | None = None,
+    thread_count: int = 1,
 ) -> Iterator[DaskPeer]:
     """The limits are in bytes per worker. 0 is no limit. Workers spill below local_directory."""
     environment = (
@@ -51,10 +55,15 @@ def start_peer(
         scheduler_file = f"{directory}/scheduler.json"
         shared = ["--scheduler-file", scheduler_file, "--host", "127.0.0.1", "--no-dashboard"]
         worker = ["worker", *shared, *WORKER_OPTIONS, "--memory-limit", str(memory_limit)]
-        for arguments in [["scheduler", *shared], *[[*worker, "--local-directory", directory]] * core_count]:
+        worker += ["--nthreads", str(thread_count)]
+        worker_count = core_count // thread_count
+        for arguments in [
+            ["scheduler", *shared],
+            *[[*worker, "--local-directory", directory]] * worker_count,
+        ]:
             command = [sys.executable, "-m", "dask", *arguments]
             process = stack.enter_context(subprocess.Popen(command, env=environment))
             stack.callback(process.kill)
         client = stack.enter_context(distributed.Client(scheduler_file=scheduler_file, timeout=120))
-        client.wait_for_workers(core_count, timeout=120)
+        client.wait_for_workers(worker_count, timeout=120)
         yield DaskPeer(client)
