@@ -3,9 +3,11 @@
 import errno
 import os
 import shutil
+import time
 
 import numpy as np
 import pytest
+import zarr
 
 import reorder as ro
 from reorder.driver.frontend.scratch_collector import ScratchCollector
@@ -46,6 +48,16 @@ def test_rechunk_decodes_the_archive_once(client, series, tmp_path):
     np.testing.assert_array_equal(series[1::5, 3:, ::-2], VALUES[1::5, 3:, ::-2])
     np.testing.assert_array_equal(series[:, [0, 19], [5, 23]], VALUES[:, [0, 19], [5, 23]])
     assert count_read_bytes(client) == count_archive_bytes(tmp_path)
+
+
+def test_selection_of_rows_skips_the_other_pages(shared_cluster, tmp_path):
+    values = np.random.default_rng(0).random((8, 64, 64))
+    zarr.create_array(tmp_path / "maps", data=values, chunks=(1, 64, 64))
+    with connect_with_scratch(shared_cluster, tmp_path, 0.6):
+        series = ro.from_zarr(tmp_path / "maps").rechunk((-1, 32, 32))
+        (list_scratch_arrays(tmp_path)[0] / "1").unlink()
+        np.testing.assert_array_equal(series[np.arange(8) % 4 == 0, 1:], values[::4, 1:])
+        np.testing.assert_array_equal(series[6::-3], values[6::-3])
 
 
 def test_merge_levels_are_deleted_after_the_commit(client, tmp_path, monkeypatch):
@@ -249,3 +261,15 @@ def test_error_inside_a_loop_is_raised_at_its_iteration(shared_cluster, tmp_path
         assert failed_constants == [(-1, (0, 3, 1))]
         np.testing.assert_array_equal(result, VALUES + 1 + 2 + 3 + 4)
         wait_until(lambda: len(list_scratch_arrays(tmp_path)) == 1)
+
+
+def test_predicted_consumer_does_not_read_unfinished_objects(shared_cluster, tmp_path):
+    def negate_slowly(tile, block_id):
+        time.sleep(0.5 * (block_id == (0, 4, 4)))
+        return -tile
+
+    with connect_with_scratch(shared_cluster, tmp_path):
+        series = open_archive(tmp_path).rechunk(SERIES_CHUNKS)
+        for _ in range(2):
+            maximum = series.map_blocks(negate_slowly, dtype=float).max()
+        assert maximum == -VALUES.min()

@@ -8,7 +8,7 @@ import os
 import secrets
 import shutil
 from abc import ABC, abstractmethod
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from itertools import groupby
@@ -55,11 +55,11 @@ class BlockStore(ABC):
         """Capture a source or a kernel that refers to this store. Coordinators receive no credentials."""
 
     @abstractmethod
-    def put_object(self, key: str, buffers: Sequence[Buffer], *, sync: bool = True) -> None:
+    def put_object(self, key: str, buffers: Iterable[Buffer], *, sync: bool = True) -> None:
         """Write the concatenation of buffers, and replace any object. sync makes it survive a power loss."""
 
     @abstractmethod
-    def create_object(self, key: str, buffers: Sequence[Buffer], *, sync: bool = True) -> bool:
+    def create_object(self, key: str, buffers: Iterable[Buffer], *, sync: bool = True) -> bool:
         """Like put_object, but keep an existing object. Return False then, or True if its bytes are equal.
 
         A repeated request cannot tell its own object from an equal one, so a lock needs unique contents.
@@ -109,7 +109,7 @@ class DirectoryBlockStore(BlockStore):
         return pack_importable(value)
 
     @contextmanager
-    def _write_temporary_file(self, path: str, buffers: Sequence[Buffer], sync: bool) -> Iterator[str]:
+    def _write_temporary_file(self, path: str, buffers: Iterable[Buffer], sync: bool) -> Iterator[str]:
         """The block gives the file the name path."""
         directory, temporary_path = os.path.dirname(path), f"{path}.{secrets.token_hex(8)}{TEMPORARY_SUFFIX}"
         if not os.path.isdir(directory):
@@ -128,11 +128,11 @@ class DirectoryBlockStore(BlockStore):
         if sync:
             sync_path(directory)
 
-    def put_object(self, key: str, buffers: Sequence[Buffer], *, sync: bool = True) -> None:
+    def put_object(self, key: str, buffers: Iterable[Buffer], *, sync: bool = True) -> None:
         with self._write_temporary_file(path := self.get_url(key), buffers, sync) as temporary_path:
             os.rename(temporary_path, path)
 
-    def create_object(self, key: str, buffers: Sequence[Buffer], *, sync: bool = True) -> bool:
+    def create_object(self, key: str, buffers: Iterable[Buffer], *, sync: bool = True) -> bool:
         with self._write_temporary_file(path := self.get_url(key), buffers, sync) as temporary_path:
             try:
                 os.link(temporary_path, path)

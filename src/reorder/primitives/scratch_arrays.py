@@ -6,6 +6,7 @@ bytes, so no late task can change a value. See journal/decisions/scratch.md.
 
 import errno
 from collections.abc import Iterator, Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -91,13 +92,9 @@ class ScratchArray:
         network_access.require_network()  # Only an executor that is not confined can create a file.
         indices = map(sum, zip(first_block, context.tile_index, strict=True))
         object_index = ravel_index(indices, get_chunk_counts(self.layout.objects))
-        key, buffers = self._get_key(object_index), list[memoryview]()
-        for segment in self.layout.list_segments(object_index):
-            data = _view_bytes(np.ascontiguousarray(values[get_region_slices(segment.region)]))
-            checksums = self._compute_checksums(key, segment, range(segment.page_count), data)
-            buffers += _view_bytes(np.array(checksums, _CHECKSUM_DTYPE)).data, data.data
+        key, encode_object = self._get_key(object_index), partial(self._encode_object, object_index, values)
         try:
-            is_equal = self.store.create_object(key, buffers) or self._has_bytes(key, buffers)
+            is_equal = self.store.create_object(key, encode_object()) or self._has_bytes(key, encode_object())
         except Exception as error:
             is_full = isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)
             state = "is full" if is_full else "failed"
@@ -108,7 +105,16 @@ class ScratchArray:
             )
         context.outputs[0][...] = 0
 
-    def _has_bytes(self, key: str, buffers: Sequence[memoryview]) -> bool:
+    def _encode_object(self, object_index: int, values: NDArray[Any]) -> Iterator[memoryview]:
+        """A file receives each segment while it is still in the processor's cache."""
+        key = self._get_key(object_index)
+        for segment in self.layout.list_segments(object_index):
+            data = _view_bytes(np.ascontiguousarray(values[get_region_slices(segment.region)]))
+            checksums = self._compute_checksums(key, segment, range(segment.page_count), data)
+            yield _view_bytes(np.array(checksums, _CHECKSUM_DTYPE)).data
+            yield data.data
+
+    def _has_bytes(self, key: str, buffers: Iterator[memoryview]) -> bool:
         expected = b"".join(buffers)
         actual = bytearray(len(expected))
         self.store.read_ranges([(key, 0, memoryview(actual))])

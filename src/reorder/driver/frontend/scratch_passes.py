@@ -120,7 +120,7 @@ class ScratchPlanner(PassPlanner):
         """Return stage with reads of scratch in place of what its passes would repeat, innermost first."""
         skipped_keys: set[Hashable] = set()
         while True:
-            shared = find_shared_reads(stage)
+            shared = find_repeated_reads(stage)
             nodes = {key: node for key, node in shared.nodes.items() if key not in skipped_keys}
             if not nodes:
                 return stage
@@ -246,6 +246,13 @@ class ScratchPlanner(PassPlanner):
         return output.version
 
 
+def find_repeated_reads(stage: Stage) -> SharedReads:
+    """Like find_shared_reads, with the files of streaming tasks, which no buffer could hold."""
+    if stage.lazy_operands and any(is_operand_amplified(stage.loop, item) for item in stage.operands):
+        stage = replace(stage, lazy_operands=False)
+    return find_shared_reads(stage)
+
+
 def _find_repeated_region(shared: SharedReads, stage: Stage, key: Hashable, budget: int) -> Region | None:
     """Return what stage reads of its only shared node, if passes would repeat the work of that too often."""
     loop, node = stage.loop, shared.nodes[key]
@@ -255,7 +262,8 @@ def _find_repeated_region(shared: SharedReads, stage: Stage, key: Hashable, budg
     region = reduce(merge_regions, regions)
     if prod(get_region_shape(region)) * node.dtype.itemsize <= budget:
         return None
-    boxes = find_slabs(shared, loop.tiles, loop.blocks, budget)
+    has_passes = key in find_shared_reads(stage).nodes
+    boxes = find_slabs(shared, loop.tiles, loop.blocks, budget) if has_passes else []
     count = len(boxes) or loop.placement.block_count
     sample = boxes[count // 2] if boxes else loop.get_tile_ranges(count // 2)
     work = count * sum(count_work(node, item) for item in shared.find_regions(sample).get(key, ()))

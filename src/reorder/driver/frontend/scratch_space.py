@@ -7,10 +7,9 @@ from contextlib import contextmanager
 from reorder.driver.core.requests import SyncLevel
 from reorder.driver.frontend.batch import count_bytes_per_copy
 from reorder.driver.frontend.front_end import FrontEnd
-from reorder.driver.frontend.passes import count_shared_bytes
 from reorder.driver.frontend.result_cache import copy_launch
 from reorder.driver.frontend.scratch_collector import ScratchCollector
-from reorder.driver.frontend.scratch_passes import ScratchPlanner
+from reorder.driver.frontend.scratch_passes import ScratchPlanner, find_repeated_reads
 from reorder.driver.launch import Launch
 from reorder.primitives.block_store import BlockStore
 from reorder.primitives.expressions import Source, get_nbytes, is_rechunk, iterate_nodes
@@ -108,8 +107,8 @@ class ScratchSpace:
             if is_exported or self._may_spill(launch):
                 self._rewrite_launch(launch, stage if is_exported else None)
             yield
-            if is_exported and not self._session.is_predicting:
-                # No replay may write the objects again once the program can read them.
+            if is_exported:
+                # No reader waits for an object, so this also ends a runahead fork that the launch has made.
                 self._session.waiter.wait_for_level(SyncLevel.LAUNCHES_COMMITTED)
         finally:
             self._planned_stages = None
@@ -126,7 +125,12 @@ class ScratchSpace:
                 for operand in operands
                 for node in iterate_nodes(operand.expression)
             )
-            or count_shared_bytes(launch.stages) <= self._session.get_buffer_bytes()
+            or sum(
+                get_nbytes(node)
+                for item in launch.stages
+                for node in find_repeated_reads(item).nodes.values()
+            )
+            <= self._session.get_buffer_bytes()
         )
 
     def _rewrite_launch(self, launch: Launch, exported_stage: Stage | None) -> None:

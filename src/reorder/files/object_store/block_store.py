@@ -3,7 +3,7 @@
 import errno
 import os
 import pickle
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any, Self
 
 from zarr.abc.store import RangeByteRequest
@@ -46,10 +46,10 @@ class ObjectBlockStore(BlockStore):
     def pack_payload(self, value: object) -> Payload:
         return pack_source(value)
 
-    def put_object(self, key: str, buffers: Sequence[Buffer], *, sync: bool = True) -> None:
+    def put_object(self, key: str, buffers: Iterable[Buffer], *, sync: bool = True) -> None:
         wait_for(self._client.write_object(key, b"".join(buffers)))
 
-    def create_object(self, key: str, buffers: Sequence[Buffer], *, sync: bool = True) -> bool:
+    def create_object(self, key: str, buffers: Iterable[Buffer], *, sync: bool = True) -> bool:
         return wait_for(self._client.create_or_read(key, data := b"".join(buffers))) == data
 
     def read_objects(self, keys: Sequence[str]) -> list[bytes | None]:

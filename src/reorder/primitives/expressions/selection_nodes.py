@@ -41,6 +41,13 @@ def _is_in_scratch(node: Child) -> bool:
     return type(node) is Source and bool(node.scratch_name)
 
 
+def _find_scratch_box(node: Child) -> tuple[Source, tuple[int, ...]] | None:
+    """If node is a box of an array in scratch, return that array and the offsets of the box."""
+    if type(node) is Strided and _is_in_scratch(node.base):
+        return (node.base, node.offsets) if np.array_equal(node.steps, np.eye(len(node.offsets))) else None
+    return (node, (0,) * len(node.shape)) if _is_in_scratch(node) else None
+
+
 def _take_rows(source: Source, region: Region, rows: NDArray[np.int64]) -> NDArray[Any]:
     """Read only the pages of scratch that hold rows, which replace the range of region on axis 0."""
     distinct_rows, ranks = np.unique(rows, return_inverse=True)
@@ -198,8 +205,11 @@ class Take(UnaryNode):
         ]
 
     def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
-        if self.axis == 0 and _is_in_scratch(self.base):
-            return _take_rows(self.base, region, np.frombuffer(self.indices, np.int64)[slice(*region[0])])
+        if self.axis == 0 and (box := _find_scratch_box(self.base)):
+            source, offsets = box
+            rows = np.frombuffer(self.indices, np.int64)[slice(*region[0])] + offsets[0]
+            shifted = [(start + at, stop + at) for (start, stop), at in zip(region, offsets, strict=True)]
+            return _take_rows(source, tuple(shifted), rows)
         runs = self._group_indices(region)
         prefix: Key = (slice(None),) * self.axis
         parts = (
