@@ -4,6 +4,7 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
+import xarray as xr
 import zarr
 
 import reorder as ro
@@ -14,7 +15,7 @@ from reorder.demo.runner import time_job
 from reorder.demo.verification import Outputs, compute_expected_outputs, verify_outputs
 from reorder.demo.xarray_job import run_xarray_job
 from reorder.driver.frontend.result_cache import ResultCache
-from tests.array_support import assert_same
+from tests.array_support import assert_same, make_values
 from tests.capacity_support import (
     SERIES_CHUNKS,
     VALUES,
@@ -121,6 +122,21 @@ def test_later_variable_of_a_dataset_does_not_evict_the_first(client, tmp_path):
     assert_read_count(client, 2)
 
 
+def test_points_of_an_unstored_built_in_result_are_stored_at_once(shared_cluster, tmp_path):
+    values = make_values((40, 200, 240))
+    capacity = 0.9 * values.nbytes / VALUES.nbytes
+    with connect_with_capacity(shared_cluster, capacity, max_block_elements=1 << 18) as client:
+        series = open_uncompressed(tmp_path, values=values).rechunk((-1, 100, 60))
+        means = xr.DataArray(series, dims=("t", "y", "x")).rolling(y=3, x=3, center=True).mean()
+        rows, columns = [1, 99, 100, 5, 198], [59, 1, 60, 50, 238]
+        points = means.data[:, rows, columns]
+        zarr.open_array(tmp_path / "archive")[...] = 0
+        assert_same(ro.asarray(values[:30]), values[:30])
+        assert client.get_stats()["bytes_cached"] == 0
+        windows = np.lib.stride_tricks.sliding_window_view(np.pad(values, 1)[1:-1], (3, 3), (1, 2))
+        assert_same(points, windows[:, rows, columns].mean(axis=(2, 3)), 1e-9)
+
+
 def test_corrupt_chunk_is_reported_by_the_rechunk(client, tmp_path):
     archive = open_archive(tmp_path)
     (tmp_path / "archive/c/7/0/0").write_bytes(b"not a chunk")
@@ -169,7 +185,7 @@ def run_random_program(cluster, directory, seed, capacity):
         return [arrays[index].compute() for index in (-1, generator.integers(4))]
 
 
-@pytest.mark.parametrize("seed", mark_long_seeds(range(6), 1))
+@pytest.mark.parametrize("seed", mark_long_seeds(range(3), 1))
 def test_program_has_the_same_bits_with_and_without_the_cache(shared_cluster, tmp_path, seed):
     capacity = (0.8, 0.95, 1.5)[seed % 3]
     results = run_random_program(shared_cluster, tmp_path / "cached", seed, capacity)

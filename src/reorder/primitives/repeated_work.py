@@ -38,6 +38,11 @@ def describe_excess_work(stages: Sequence[Stage], executor_count: int, run_count
     )
 
 
+def estimate_work(expression: Expression, region: Region) -> int:
+    """Return the cost, in elements, of evaluating region in one task."""
+    return _estimate_region(expression, region, CALL_OVERHEAD_ELEMENTS)
+
+
 def _count_distinct_elements(stages: Sequence[Stage]) -> int:
     """Each pass has its own copy of a node, with the same call, steps or source."""
     sizes: dict[Hashable, int] = {}

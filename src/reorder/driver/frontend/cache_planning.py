@@ -6,7 +6,6 @@ See journal/decisions/result-cache.md.
 
 from bisect import bisect_right
 from collections.abc import Callable, Hashable, Iterator, Sequence
-from itertools import pairwise
 from math import prod
 from typing import NamedTuple
 
@@ -14,19 +13,18 @@ from msgspec.structs import replace
 
 from reorder.driver.core.cached_versions import WORKING_BYTES_FACTOR
 from reorder.driver.entry import CachedResult
+from reorder.driver.frontend.cached_selections import align_take, separate_points
 from reorder.driver.frontend.passes import PassPlanner, count_shared_bytes, find_shared_reads
 from reorder.driver.frontend.progressive_release import ReleasePlan, ReplacementHistory, plan_release
 from reorder.driver.frontend.rechunk_planning import get_slab_axis, plan_slab_stage, split_rechunk
 from reorder.driver.launch import Launch
 from reorder.primitives.buffers import make_region_view, plan_buffer_loop
-from reorder.primitives.coverage import make_axis_bounds
 from reorder.primitives.expressions import (
     Blockwise,
     Concatenate,
     Expression,
     Source,
     Stored,
-    Take,
     get_nbytes,
     get_read_grid,
     get_structure_key,
@@ -175,6 +173,8 @@ class CachePlanner:
             return False
         planner = PassPlanner(launch, buffer_bytes, self._allocate_serial, cached_versions)
         planner.rewrite_launch()
+        for stage in launch.stages:
+            stage.operands = stage.map_operands(separate_points).operands
         self.stage_indices = [indices[index] for index in planner.stage_indices]
         self.fills = [item._replace(values=planner.replace_joined(item.values)) for item in self.fills]
         for item in self.fills:
@@ -256,7 +256,7 @@ class CachePlanner:
             return item.values
         children = tuple([self._replace_node(child, find_item) for child in node.get_children()])
         if children != node.get_children():
-            self._originals[node := _align_cells(node.replace_children(children))] = original
+            self._originals[node := align_take(node.replace_children(children))] = original
         return node if item is None else item.get_replacement(node)
 
     # Filling
@@ -412,16 +412,6 @@ class CachePlanner:
             cluster, seed = launch.session.cluster_shape, launch.origin.launch_index
             loop = plan_buffer_loop(cluster, values, consumer.loop.tiles, seed)
         return Stage(loop, (Operand(values, axes),), (Output(self._make_version(values, loop, axes), axes),))
-
-
-def _align_cells(node: Expression) -> Expression:
-    """Let a Take read one range of each cached slab. A range across them would be a copy with its gaps."""
-    if type(node) is not Take or node.cells is None or has_source(node):
-        return node
-    region = make_full_region(node.base.shape)
-    cuts = [*node.base.find_chunk_cuts(region), *[(node.axis, index) for index in get_bounds(node.cells)]]
-    bounds = make_axis_bounds(region, cuts)[node.axis]
-    return replace(node, cells=encode_chunks([stop - start for start, stop in pairwise(bounds)]))
 
 
 def _get_inputs(stage: Stage) -> set[Version]:
