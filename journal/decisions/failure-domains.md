@@ -38,6 +38,9 @@ with 32 executors. Planning takes 0.04 to 0.2 s for 4,800 shards and up to 0.45 
 The limit is 1.7 pairs per host, but at least 320, so 64 hosts keep 8 partners each, and up to 32 hosts use the earlier selection. The graph is
 derived from the map, so the log only gains `Member.failure_domain`, and the map of an older release is corrected by the joins of its restart.
 
+Random histories with nodes of up to 10 times the size of others keep the capacity of release 0.4. With a few nodes of 100 times the size, its median
+falls from 0.94 to 0.68 of the ideal above 32 hosts, because such a node can no longer back up most of the cluster.
+
 Mistakes:
 
 - Spare pairs first went to any overloaded node. After 30 losses none was left, and the capacity was 0.65. The overload that justifies a

@@ -119,6 +119,16 @@ def test_domain_with_most_of_the_storage_does_not_lower_the_capacity(host_count)
     assert not shard_map.count_exposed_shards(get_label)
 
 
+def test_required_holder_with_a_data_directory_is_in_another_domain():
+    members = [
+        make_member(index, f"rack-{index // 2}", has_data_directory=index in (1, 3)) for index in range(6)
+    ]
+    shards = [set_holders(shard, (shard.holders[0], "node-1")) for shard in ShardMap(members).shards[:8]]
+    assert {shard.holders for shard in update_shard_map(shards, members, set(), 2, is_persistent=True)} == {
+        ("node-0", "node-3")
+    }
+
+
 def test_job_of_several_hosts_is_a_domain():
     shard_map = ShardMap([make_member(index, job_id=str(index % 3)) for index in range(6)])
     assert not shard_map.count_exposed_shards(lambda member: member.job_id)

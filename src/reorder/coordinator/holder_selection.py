@@ -217,8 +217,10 @@ class HolderSelector:
             return
         self._get_counts()
         costs = (self._loads + 1) / self._quotas
+        is_allowed = self._topology.is_apart[hosts[holders[0]]].copy()
+        is_allowed[hosts[holders[0]]] = True
+        node_ids = {node_id for node_id in node_ids if is_allowed[hosts[node_id]]} or node_ids
         candidate_ids = sorted(node_ids.intersection(previous_ids) or node_ids)
-        costs += len(self.holder_lists) * ~self._topology.may_add_pair[hosts[holders[0]], self._host_numbers]
         added_id = min(candidate_ids, key=lambda node_id: costs[self._indices[node_id]])
         removed_id = max(reversed(holders), key=lambda node_id: hosts[node_id] == hosts[added_id])
         new_ids = [added_id if node_id == removed_id else node_id for node_id in holders]
