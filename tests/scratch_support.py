@@ -1,21 +1,23 @@
 """A client with a scratch directory, and too little capacity for its arrays."""
 
 from contextlib import contextmanager
+from pathlib import Path
 
 from tests.capacity_support import connect_with_capacity
+from tests.support import wait_until
 
 
 def list_scratch_arrays(directory):
     return sorted(directory.glob("scratch/*/*"))
 
 
-def count_read_bytes(client):
+def assert_single_decoding(client, directory):
+    """A node reports its reads shortly after their task."""
+    paths = filter(Path.is_file, (directory / "archive" / "c").rglob("*"))
+    archive_bytes = sum(path.stat().st_size for path in paths)
     client.sync()
-    return client.get_stats()["bytes_read"]
-
-
-def count_archive_bytes(directory):
-    return sum(path.stat().st_size for path in (directory / "archive" / "c").rglob("*") if path.is_file())
+    wait_until(lambda: client.get_stats()["bytes_read"] >= archive_bytes)
+    assert client.get_stats()["bytes_read"] == archive_bytes
 
 
 @contextmanager

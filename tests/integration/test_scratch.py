@@ -20,9 +20,8 @@ from tests.capacity_support import (
     open_archive,
 )
 from tests.scratch_support import (
+    assert_single_decoding,
     connect_with_scratch,
-    count_archive_bytes,
-    count_read_bytes,
     list_scratch_arrays,
 )
 from tests.support import wait_until
@@ -47,7 +46,7 @@ def test_rechunk_decodes_the_archive_once(client, series, tmp_path):
     np.testing.assert_array_equal(series[[20, 3, 3, 7]], VALUES[[20, 3, 3, 7]])
     np.testing.assert_array_equal(series[1::5, 3:, ::-2], VALUES[1::5, 3:, ::-2])
     np.testing.assert_array_equal(series[:, [0, 19], [5, 23]], VALUES[:, [0, 19], [5, 23]])
-    assert count_read_bytes(client) == count_archive_bytes(tmp_path)
+    assert_single_decoding(client, tmp_path)
 
 
 def test_selection_of_rows_skips_the_other_pages(shared_cluster, tmp_path):
@@ -73,7 +72,7 @@ def test_merge_levels_are_deleted_after_the_commit(client, tmp_path, monkeypatch
     wait_until(lambda: len(list_scratch_arrays(tmp_path)) == 1)
     assert level_counts == [3]
     np.testing.assert_array_equal(series, VALUES)
-    assert count_read_bytes(client) == count_archive_bytes(tmp_path)
+    assert_single_decoding(client, tmp_path)
 
 
 def test_chain_of_functions_runs_each_once_and_frees_its_inputs(client, tmp_path):
@@ -83,7 +82,7 @@ def test_chain_of_functions_runs_each_once_and_frees_its_inputs(client, tmp_path
     result = ro.map_overlap(lambda tile: np.roll(tile, 1, 2), result, depth=(0, 1, 1), boundary="periodic")
     np.testing.assert_array_equal(result, np.roll(VALUES.cumsum(0).cumsum(0).cumsum(0), 1, 2))
     assert count_recomputed_tiles(client) == 0
-    assert count_read_bytes(client) == count_archive_bytes(tmp_path)
+    assert_single_decoding(client, tmp_path)
     wait_until(lambda: len(list_scratch_arrays(tmp_path)) == 1)
 
 
@@ -139,13 +138,13 @@ def test_task_error_is_raised_at_its_line_and_leaves_no_object(client, tmp_path,
     [
         lambda x: np.median(x, axis=0),
         lambda x: np.sort(x, axis=0)[3],
-        lambda x: np.quantile(x[2:, 1:], 0.3, axis=0),
+        lambda x: np.quantile(x[1:, 1:], 0.3, axis=0),
         lambda x: np.abs(np.fft.rfft(x, axis=0)).max(axis=(1, 2)),
     ],
 )
 def test_implicit_shuffle_decodes_the_archive_once(client, tmp_path, analyze):
     np.testing.assert_allclose(analyze(open_archive(tmp_path)), analyze(VALUES))
-    assert count_read_bytes(client) <= count_archive_bytes(tmp_path)
+    assert_single_decoding(client, tmp_path)
     wait_until(lambda: not list_scratch_arrays(tmp_path))
 
 
@@ -273,3 +272,13 @@ def test_predicted_consumer_does_not_read_unfinished_objects(shared_cluster, tmp
         for _ in range(2):
             maximum = series.map_blocks(negate_slowly, dtype=float).max()
         assert maximum == -VALUES.min()
+
+
+def test_result_of_which_one_copy_fits_is_cached_instead(shared_cluster, tmp_path, created_names):
+    with connect_with_scratch(shared_cluster, tmp_path, 0.9, runahead=False) as client:
+        result = open_archive(tmp_path).rechunk(SERIES_CHUNKS)
+        for _ in range(3):
+            result = result.map_blocks(np.negative, dtype=float)
+        np.testing.assert_array_equal(np.median(result, axis=0), np.median(-VALUES, axis=0))
+        assert created_names == []
+        assert_single_decoding(client, tmp_path)

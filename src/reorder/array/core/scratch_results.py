@@ -18,7 +18,7 @@ def should_prefer_scratch(launch: Launch, nbytes: int) -> bool:
     session = _get_session(launch)
     if not session.scratch.is_enabled or get_policy(launch).can_store(nbytes):
         return False
-    return not session.result_cache.can_hold(nbytes)
+    return not session.scratch.can_cache(nbytes)
 
 
 def try_forwarding(launch: Launch) -> bool:

@@ -20,6 +20,9 @@ from reorder.primitives.stage import Stage
 from reorder.primitives.tiling import unify_tiles
 from reorder.protocol.grid import get_grid_shape
 
+MIN_BUFFER_FRACTION = 0.1
+"""Of the buffers that a launch could have by evicting every cached result."""
+
 _logger = logging.getLogger(__name__)
 
 
@@ -94,6 +97,14 @@ class ScratchSpace:
         self._exported_stage = stage
         return True
 
+    def can_cache(self, nbytes: int) -> bool:
+        """Return whether one copy of nbytes fits, once earlier launches have freed their storage."""
+        session, limits = self._session, self._session.channel.limits
+        may_fit = nbytes <= limits.replica_count * limits.capacity_bytes
+        if may_fit and not (session.result_cache.can_hold(nbytes) or session.forwarder.awaits_consumer):
+            session.result_cache.wait_for_free_storage()
+        return session.result_cache.can_hold(nbytes)
+
     def has_planned(self, launch: Launch) -> bool:
         return launch.stages is self._planned_stages
 
@@ -117,11 +128,10 @@ class ScratchSpace:
     def _may_spill(self, launch: Launch) -> bool:
         """The cache and forwarding plan the launches that have a result which fits once."""
         operands = (operand for stage in launch.stages for operand in stage.operands)
-        can_hold = self._session.result_cache.can_hold
         return not (
             any(stage.digested for stage in launch.stages)
             or any(
-                is_recomputed(node) or (is_rechunk(node) and can_hold(get_nbytes(node)))
+                is_recomputed(node) or (is_rechunk(node) and self.can_cache(get_nbytes(node)))
                 for operand in operands
                 for node in iterate_nodes(operand.expression)
             )
@@ -141,7 +151,13 @@ class ScratchSpace:
         values = [value for _, value in launch.writes]
         result_bytes = count_bytes_per_copy(stages, values, session.channel.limits.replica_count)
         planned = launch if exported_stage else copy_launch(launch)
-        buffer_bytes = max(0, session.get_buffer_bytes(result_bytes))
+        cached_bytes = session.channel.inspect_core(lambda core: core.cached_versions.count_bytes())
+        # The launch does not use the cache, and should not evict it.
+        buffer_bytes = max(
+            0,
+            int(MIN_BUFFER_FRACTION * session.get_buffer_bytes(result_bytes)),
+            session.get_buffer_bytes(result_bytes + cached_bytes // session.channel.limits.replica_count),
+        )
         planner = ScratchPlanner(
             planned, buffer_bytes, session.allocate_temporary_serial, self, exported_stage
         )
