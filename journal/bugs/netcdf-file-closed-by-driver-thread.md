@@ -23,3 +23,5 @@
 - **Audit hooks:** Two tests of a full run raised "began inside another launch". `gc.get_objects` runs the process's audit hooks, of which opening a file
   through an engine installs one. The main thread then ran while the list of a younger generation held a launch's exit function, whose finalizer
   released the session's lock in the wrong thread. Each generation is now filtered before the next is listed, the youngest last.
+  The error returned in two tests of a later run: `id` raises an audit event too, and the filter called it for each object. The test had
+  counted references only for the event of `gc.get_objects`, and now does so for every event. The filter uses `object.__hash__`.

@@ -118,8 +118,7 @@ import gc, sys, threading, netCDF4
 from reorder.driver.netcdf_finalizers import protect_netcdf_files
 
 def count_references(event, arguments):
-    if event == "gc.get_objects":
-        reference_counts.add(sys.getrefcount(holder[0]))
+    reference_counts.add(sys.getrefcount(holder[0]))
 
 gc.disable()
 protect_netcdf_files()

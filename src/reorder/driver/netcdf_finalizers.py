@@ -38,13 +38,14 @@ def _handle_collection(phase: str, info: dict[str, int]) -> None:
     types = [dataset_type, getattr(sys.modules.get("xarray.backends"), "CachingFileManager", dataset_type)]
     for base in types:
         types += type.__subclasses__(base)
-    objects, type_ids = list[object](), set(map(id, types))
+    get_id = object.__hash__  # Unique to an address. Unlike id, it runs no audit hook.
+    objects, type_ids = list[object](), set(map(get_id, types))
     steps: list[tuple[Any, ...]] = []
     # An audit hook of get_objects can switch threads, so objects is then empty, and new ones are listed last.
     for generation in reversed(range(info["generation"] + 1)):
         steps += [
             (objects.extend, chain.from_iterable(map(gc.get_objects, [generation]))),
-            (files.extend, compress(objects, map(type_ids.__contains__, map(id, map(type, objects))))),
+            (files.extend, compress(objects, map(type_ids.__contains__, map(get_id, map(type, objects))))),
             (objects.clear,),
         ]
     # No thread switch may occur from here to the collection, and CPython checks for one after each call, but
