@@ -282,3 +282,18 @@ def test_result_of_which_one_copy_fits_is_cached_instead(shared_cluster, tmp_pat
         np.testing.assert_array_equal(np.median(result, axis=0), np.median(-VALUES, axis=0))
         assert created_names == []
         assert_single_decoding(client, tmp_path)
+
+
+def test_dropped_array_is_deleted_before_the_next_is_written(client, tmp_path, monkeypatch):
+    counts, create_name = [], ScratchCollector.create_name
+
+    def count_arrays(collector):
+        counts.append(len(list_scratch_arrays(tmp_path)))
+        return create_name(collector)
+
+    monkeypatch.setattr(ScratchCollector, "create_name", count_arrays)
+    monkeypatch.setattr("reorder.driver.frontend.scratch_collector.COLLECTION_TIMEOUT", 60)
+    archive = open_archive(tmp_path)
+    for _ in range(2):
+        archive.rechunk(SERIES_CHUNKS)
+    assert counts == [0, 0]

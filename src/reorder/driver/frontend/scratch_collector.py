@@ -10,8 +10,9 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import Future
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import chain
+from queue import Empty, SimpleQueue
 from typing import NamedTuple
 
 from reorder.driver.channel import Channel
@@ -25,7 +26,7 @@ POLL_SECONDS = 0.25
 LATE_WRITE_SECONDS = 2.0
 """After a deletion the store is listed again, because a squashed task may still have been writing."""
 RETRY_SECONDS = 10.0
-INSPECTION_TIMEOUT = 5.0
+INSPECTION_TIMEOUT = COLLECTION_TIMEOUT = 5.0
 
 _logger = logging.getLogger(__name__)
 
@@ -66,7 +67,8 @@ class ScratchCollector:
         self._is_settled = False
         """Every array was committed at _cut_number, so none can die before the next cut."""
         self._deletion_lock = threading.Lock()
-        self._is_closed = threading.Event()
+        self._requests: SimpleQueue[threading.Event | None] = SimpleQueue()
+        """Each event is set after the next collection. None ends the thread."""
         self._thread = threading.Thread(target=self._run_loop, name="reorder-scratch", daemon=True)
         self._thread.start()
 
@@ -90,11 +92,22 @@ class ScratchCollector:
         finally:
             self._listing_time = 0.0
 
+    @property
+    def has_arrays(self) -> bool:
+        return bool(self._names)
+
+    def wait_for_collection(self) -> None:
+        """Wait briefly until dead arrays are deleted. A larger one is deleted while the next is written."""
+        self._requests.put(is_done := threading.Event())
+        is_done.wait(COLLECTION_TIMEOUT)
+
     def _run_loop(self) -> None:
-        while True:
+        is_done: threading.Event | None = threading.Event()
+        while is_done is not None:
             self._collect_garbage()
-            if self._is_closed.wait(POLL_SECONDS):
-                return
+            is_done.set()
+            with suppress(Empty):
+                is_done = self._requests.get(timeout=POLL_SECONDS)
 
     def _collect_garbage(self) -> None:
         is_listing_due = self._listing_time is not None and self._listing_time <= time.monotonic()
@@ -138,7 +151,7 @@ class ScratchCollector:
 
     def close(self) -> None:
         """Delete what the last commit has dropped. Call this while the channel is still open."""
-        self._is_closed.set()
+        self._requests.put(None)
         self._thread.join()
         self._listing_time = 0.0
         self._collect_garbage()

@@ -147,6 +147,10 @@ class ScratchSpace:
         session = self._session
         session.forwarder.discard_predictions()
         session.result_cache.wait_for_free_storage()  # This ends a runahead fork.
+        if self._collector is not None and self._collector.has_arrays:
+            # The launch may need the space of arrays that the program has just dropped.
+            session.waiter.wait_for_level(SyncLevel.COMMITTED)
+            self._collector.wait_for_collection()
         stages = [stage for stage in launch.stages if stage is not exported_stage]
         values = [value for _, value in launch.writes]
         result_bytes = count_bytes_per_copy(stages, values, session.channel.limits.replica_count)
