@@ -18,6 +18,7 @@ SMALL_JOB = f"--shape 24 25 31 --tile-shape 6 7 {ONE_RUN}"
     [
         (f"main_job T1 {SMALL_JOB} --cores 1", "seconds"),
         (f"main_job T1 {SMALL_JOB} --no-files", "seconds"),
+        (f"checkpoints {SMALL_JOB}", "time_ratio"),
         (f"task_throughput --tiles 32 --steps 3 {ONE_RUN}", "tasks_per_second"),
         (f"small_launches --launches 3 --safe-launches 50 {ONE_RUN}", "latency_seconds"),
         (f"fault_latency --tiles 100 --faults 3 {ONE_RUN}", "latency_seconds"),

@@ -112,16 +112,19 @@ class DirectoryBlockStore(BlockStore):
     def _write_temporary_file(self, path: str, buffers: Iterable[Buffer], sync: bool) -> Iterator[str]:
         """The block gives the file the name path."""
         directory, temporary_path = os.path.dirname(path), f"{path}.{secrets.token_hex(8)}{TEMPORARY_SUFFIX}"
-        if not os.path.isdir(directory):
-            os.makedirs(directory, exist_ok=True)
-            sync_ancestors(directory)
         try:
+            if not os.path.isdir(directory):
+                os.makedirs(directory, exist_ok=True)
+                sync_ancestors(directory)
             with open(temporary_path, "xb") as file:
                 file.writelines(buffers)
                 if sync:
                     file.flush()
                     os.fsync(file.fileno())
             yield temporary_path
+        except OSError as error:
+            error.filename = error.filename or path  # A failed write or fsync names no file.
+            raise
         finally:
             with suppress(FileNotFoundError):
                 os.unlink(temporary_path)

@@ -1,0 +1,47 @@
+"""Checkpoints in an object store."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import reorder as ro
+from reorder.files.checkpoints.maintenance import prune_checkpoints, verify_checkpoint
+from reorder.files.object_store.block_store import open_block_store
+from tests.integration.stores.s3_requests import SECRET, read_objects, request_hooks
+from tests.log_support import read_coordinator_files
+
+VALUES = np.random.default_rng(0).random((64, 4096))
+
+
+def test_write_restore_verify_and_prune(client, cluster, url, options):
+    store, array = open_block_store(url, options), ro.asarray(VALUES, chunks=(16, -1))
+    full_bytes = client.checkpoint(url, {"a": xr.DataArray(array)}, storage_options=options).written_bytes
+    array[3] = 0
+    record = client.checkpoint(url, {"a": xr.DataArray(array)}, storage_options=options)
+    assert record.written_bytes < 0.1 * full_bytes
+    assert prune_checkpoints(store, 1).dropped_numbers == [1]
+    restored = ro.restore(url, storage_options=options)["a"]
+    np.testing.assert_array_equal(restored.compute(), array.compute())
+    np.testing.assert_array_equal(ro.map_blocks(np.negative, restored.data).compute(), -array.compute())
+    client.sync()
+    assert client.get_stats()["effect_reissues"] == 0
+    assert list(verify_checkpoint(store, 2, set())) == []
+    stored_data = read_coordinator_files(cluster)
+    assert url.split("/")[3].encode() in stored_data
+    assert SECRET.encode() not in stored_data + b"".join(read_objects(url, options).values())
+
+    sizes = store.list_objects()
+    store.delete_objects([key := max(sizes, key=sizes.get)])
+    with pytest.raises(ro.CorruptSourceError, match=f"{url}/{key} is missing"):
+        restored.compute()
+
+
+def test_other_writer_takes_the_number(client, url, options, tmp_path):
+    client.checkpoint(tmp_path, {"writer": "other"})
+    store = open_block_store(url, options)
+    request_hooks["PUT", "manifest-1"] = lambda: store.put_object(
+        "manifest-1", [(tmp_path / "manifest-1").read_bytes()]
+    )
+    assert client.checkpoint(url, {"writer": "this"}, storage_options=options).number == 2
+    writers = [ro.restore(url, number, storage_options=options)["writer"] for number in (1, 2)]
+    assert writers == ["other", "this"]
