@@ -96,6 +96,18 @@ def test_allocation_that_cannot_fit_in_memory_evicts_nothing(node):
     assert not any(node.get_location(key).is_segment for key in keys)
 
 
+def test_overflow_blocks_are_not_written_again_while_others_overflow(tmp_path):
+    with StoreHarness(tmp_path, 0) as node:
+        for index in range(4):
+            node.put((1, index), BLOCK_BYTES)
+            node.advance_time(3)
+            node.wait_for_writes()
+        assert not node.list_files()
+        node.advance_time(3)
+        node.wait_for_writes()
+        assert len(node.list_files()) == 4
+
+
 def test_overflow_blocks_release_their_disk_space(node):
     descriptor = node.store.get_arena_descriptors()[1]
     node.put((1, 0), 4 * MIB)

@@ -74,6 +74,7 @@ class Persistence:
         """Blocks in memory for which write-behind makes eviction possible, with their insertion times."""
         self._other_blocks: OrderedDict[Block, float] = OrderedDict()
         self._uptime = 0.0
+        self._last_overflow_time = 0.0
         self._retry_time = 0.0
         self._credit_bytes = 0.0
         self.monitor = DiskMonitor(directory, table.overflow.descriptor, writer, check_directory)
@@ -85,6 +86,8 @@ class Persistence:
         queue = self._large_blocks if is_large and block.segment is None else self._other_blocks
         if block.keys:
             queue.setdefault(block, self._uptime)
+            if block.arena is self._table.overflow:
+                self._last_overflow_time = self._uptime
 
     def dequeue(self, block: Block) -> None:
         self._large_blocks.pop(block, None)
@@ -263,6 +266,8 @@ class Persistence:
             while queue and batch_bytes < BATCH_BYTES and len(self._batch) < BATCH_JOB_COUNT:
                 block, insertion_time = next(iter(queue.items()))
                 is_urgent = queue is self._large_blocks and batch_bytes < excess_bytes
+                if block.arena is table.overflow:  # While blocks overflow, a second write competes with them.
+                    insertion_time = self._last_overflow_time
                 is_old = self._uptime - insertion_time >= WRITE_BEHIND_AGE_SECONDS
                 if not (is_urgent or (is_old and self._credit_bytes > 0)):
                     break
