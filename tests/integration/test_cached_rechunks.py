@@ -18,6 +18,7 @@ from reorder.driver.frontend.result_cache import ResultCache
 from tests.array_support import assert_same, make_values
 from tests.capacity_support import (
     SERIES_CHUNKS,
+    SERIES_TILE_COUNT,
     VALUES,
     connect_with_capacity,
     count_recomputed_tiles,
@@ -112,6 +113,19 @@ def test_evicted_rechunk_is_cached_again_with_one_read(client, tmp_path):
     for step in range(3):
         assert_same(series[step::3].max(axis=0), VALUES[step::3].max(axis=0))
     assert_read_count(client, 2)
+
+
+@pytest.mark.parametrize("capacity", [0.9, 1.1, 1.25])
+def test_evicted_result_is_cached_again_with_one_read(shared_cluster, tmp_path, capacity):
+    with connect_with_capacity(shared_cluster, capacity, runahead=False) as client:
+        result = open_uncompressed(tmp_path).rechunk(SERIES_CHUNKS).map_blocks(increment_tile, dtype=float)
+        assert ro.ones(int(0.9 * capacity * VALUES.size)).persist().sum() > 0
+        assert client.get_stats()["bytes_cached"] == 0
+        client.sync()
+        for axis in range(3):
+            assert_same(result.max(axis=axis), (VALUES + 1).max(axis=axis))
+        assert_read_count(client, 2)
+        assert count_recomputed_tiles(client) == SERIES_TILE_COUNT
 
 
 def test_later_variable_of_a_dataset_does_not_evict_the_first(client, tmp_path):

@@ -65,6 +65,9 @@ MIN_BUFFER_FRACTION = 1 / 3
 MIN_REFILL_FRACTION = 1 / 4
 """A stage that reads this much of a rechunk that is not cached usually decodes most of its file."""
 
+MIN_SPARE_FRACTION = 0.1
+"""Of the cache. A result that leaves less replaces its inputs, because one node may already be full."""
+
 _NO_RESULT = CachedResult([], 0, set())
 
 
@@ -165,7 +168,8 @@ class CachePlanner:
             return False
         cached_versions = {version for item in self.fills for version in item.result.versions}
         buffer_bytes = min(self._budget.buffer_bytes, self._get_free_bytes() // WORKING_BYTES_FACTOR)
-        if self._slab_bytes and self.consumed:  # The buffers of the slabs are gone before the result grows.
+        if self._slab_bytes and not is_rechunk(self.fills[-1].node):
+            # The buffers of the slabs are gone before the later result grows.
             growth_bytes = self.fills[-1].result.nbytes - self.saved_bytes
             self.saved_bytes += max(0, min(growth_bytes, WORKING_BYTES_FACTOR * self._slab_bytes))
             buffer_bytes = max(buffer_bytes, self._slab_bytes)
@@ -304,6 +308,11 @@ class CachePlanner:
         self._items[get_cache_key(node)] = item
         return item
 
+    def _reserve_fill(self, stage: Stage, missing_bytes: float) -> bool:
+        """Return whether the outputs of stage fit. Beside its inputs they lack missing_bytes."""
+        is_tight = missing_bytes > -MIN_SPARE_FRACTION * self._budget.cache_bytes
+        return (is_tight and self._consume_inputs(stage, max(1, missing_bytes))) or missing_bytes <= 0
+
     def _consume_inputs(self, stage: Stage, missing_bytes: float) -> bool:
         """Let stage free its cached inputs as it proceeds, if that saves missing_bytes."""
         inputs = _get_inputs(stage)
@@ -345,7 +354,7 @@ class CachePlanner:
         ]
         fill = replace(stage, outputs=(*stage.outputs, *outputs))
         missing_bytes = nbytes + reserved_bytes - self._get_free_bytes()
-        if missing_bytes > 0 and not self._consume_inputs(fill, missing_bytes):
+        if not self._reserve_fill(fill, missing_bytes):
             return stage
         for index, output in enumerate(outputs):
             self._add_item(nodes[index], output.version)
@@ -387,7 +396,7 @@ class CachePlanner:
         is_last_reader = _get_inputs(remaining_stages[1]).isdisjoint(
             version for item in (*self.reads, *self.fills) for version in item.result.versions
         )
-        if missing_bytes > 0 and not (is_last_reader and self._consume_inputs(fill, missing_bytes)):
+        if not (self._reserve_fill(fill, missing_bytes) if is_last_reader else missing_bytes <= 0):
             fraction = (self._get_free_bytes() - buffer_bytes) / get_nbytes(node)
             if not is_recomputed(node) or (part := _select_leading_part(node, fraction)) is None:
                 return stage
