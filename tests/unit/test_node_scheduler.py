@@ -3,13 +3,16 @@
 import signal
 import sys
 from math import prod
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from reorder.node.scheduling import scratch
 from reorder.node.scheduling.actions import ExecutorExited, PeerMessage
+from reorder.node.scheduling.launch import StageCost
 from reorder.node.scheduling.outcomes import MAX_ATTEMPTS_ON_ONE_HOST
 from reorder.node.scheduling.subtasks import find_subtask_ranges
 from reorder.primitives.digests import compute_digest
@@ -162,6 +165,34 @@ def test_endless_tile_does_not_hide_a_lower_failing_tile_of_another_block(
     exit_executor(node, signal.SIGKILL, 2)
     node.finish_all_tasks()
     assert (node.tree.launches.fault.key, node.tree.launches.value, calls) == ((1, 0, 1), 1, [-1])
+
+
+def test_large_node_issues_before_it_has_admitted_every_task(make_node):
+    node = make_node(executor_count=16)
+    start_launch(node, 1, node.add_version(1, np.arange(1000), (1,)), 2)
+    assert len(node.requests) == 16
+    assert len(node.scheduler.issue.ready) < 300
+    node.finish_all_tasks()
+    assert (node.tree.launches.value, sorted(calls)) == (1, list(range(1000)))
+
+
+def test_large_node_runs_few_subtasks_and_estimates_each_once(make_node, monkeypatch):
+    node, estimate = make_node(executor_count=128), Mock(wraps=scratch._estimate_scratch_bytes)
+    monkeypatch.setattr(scratch, "_estimate_scratch_bytes", estimate)
+    late_source = make_version(1, (128 * 60,), (60,))
+    start_launch(node, 1, late_source, 2)
+    next(iter(node.scheduler._table.tasks)).launch.costs[0] = StageCost(0.05, 0.0)
+    node.add_blocks(late_source, np.arange(128 * 60))
+    tile_counts = []
+    while node.requests:
+        slot, task = next(iter(node.scheduler.issue.running.items()))
+        tile_counts.append(task.tile_count)
+        node.now = task.attempt.start_time
+        node.finish_task(slot, seconds=0.05 * task.tile_count)
+    assert (node.tree.launches.value, sum(tile_counts)) == (1, 128 * 60)
+    assert len(tile_counts) < 128 * 60 / 4
+    assert max(tile_counts[-64:]) <= 2
+    assert estimate.call_count <= len(tile_counts) + 1
 
 
 @pytest.mark.parametrize(("memory_bytes", "running_count"), [(1 << 20, 2), (600, 1), (300, 1)])

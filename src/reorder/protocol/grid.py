@@ -59,6 +59,13 @@ class _RunBounds(Sequence[int]):
         run = bisect_right(self._first_indices, index) - 1
         return self._starts[run] + (index - self._first_indices[run]) * self._sizes[run]
 
+    def find_chunk(self, index: int) -> int:
+        """Return bisect_right(self, index) - 1, without a call of __getitem__ for each step."""
+        if (run := bisect_right(self._starts, index) - 1) < 0:
+            return -1
+        size = self._sizes[run]
+        return self._first_indices[run] + ((index - self._starts[run]) // size if size else 0)
+
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
         return np.cumsum(np.append(0, np.repeat(self._sizes[:-1], np.diff(self._first_indices))), dtype=dtype)
 
@@ -147,9 +154,13 @@ def split_region(grid: Grid, region: Region) -> tuple[tuple[int, Region], ...]:
     for chunks, (start, stop) in zip(grid, region, strict=True):
         bounds = get_bounds(chunks)
         count = len(bounds) - 1
+        if type(bounds) is _RunBounds:
+            positions = range(bounds.find_chunk(start), bounds.find_chunk(stop - 1) + 1)
+        else:
+            positions = range(bisect_right(bounds, start) - 1, bisect_left(bounds, stop))
         ranges = [
             (position, (max(start, bounds[position]), min(stop, bounds[position + 1])))
-            for position in range(bisect_right(bounds, start) - 1, bisect_left(bounds, stop))
+            for position in positions
         ]
         cells = [
             (index * count + position, (*prefix, overlap))

@@ -49,10 +49,13 @@ class ResultAdopter:
         self._table = table
         self._driver: str | None = None
         """The last that was attached."""
+        self._replay_sequences: set[int] = set()
+        """Of the launches of this epoch to which a detached task has been linked."""
 
     def begin_epoch(self, view: View) -> None:
         """Decide how long each detached task may wait for its replay."""
         driver = view.driver
+        self._replay_sequences.clear()
         for task in self._issue.running.values():
             if task.state is not DETACHED:
                 continue
@@ -75,6 +78,7 @@ class ResultAdopter:
                         and stage.outputs[0].version.serial == task.stage.outputs[0].version.serial
                     ):
                         task.attempt.replay = (launch, stage_index)
+                        self._replay_sequences.add(launch.sequence)
 
     def abandon_unlinked_tasks(self) -> None:
         """After a Squash, a launch that has not been replayed may never be, and must have no more effects."""
@@ -84,7 +88,7 @@ class ResultAdopter:
 
     def claim_running_task(self, task: BlockTask) -> bool:
         """Return whether task now waits for a run of its block that began in an earlier epoch."""
-        for other in self._issue.running.values():
+        for other in self._issue.running.values() if task.key[0] in self._replay_sequences else ():
             if (
                 other.state is DETACHED
                 and other.attempt.replay == (task.launch, task.key[1])

@@ -23,6 +23,11 @@ SAMPLE_SECONDS = 0.1
 FIRST_TILE_SECONDS = 1.0
 """A task that is still in its first tile after this time is split without a sample."""
 SUBTASK_SECONDS = 0.1
+SUBTASK_SECONDS_PER_EXECUTOR = 0.004
+"""The node takes up to 1 ms per subtask, and serves all its executors on one thread.
+
+See journal/measurements/full-size-counts.md.
+"""
 SETUP_FACTOR = 4
 """A subtask takes at least this many times as long as it may need to reach its first tile."""
 SECONDS_PER_BYTE = 1e-8
@@ -65,7 +70,7 @@ def exceeds_split_seconds(task: BlockTask, cost: StageCost, tile_count: int) -> 
 def needs_split(task: BlockTask, now: float) -> bool:
     """Return whether a running block should stop after its current tile. Call this on each tick."""
     attempt = task.attempt
-    if not task.stage.per_tile or attempt.tile < 0:
+    if not task.stage.per_tile or task.tile_count == 1 or attempt.tile < 0:
         return False
     rank = get_tile_rank(task.stage.loop, task.block, attempt.tile)
     if not rank:
@@ -105,10 +110,18 @@ def _estimate_cost(task: BlockTask, tile_count: int, now: float) -> StageCost:
     return StageCost(tile_seconds, setup_seconds)
 
 
-def choose_subtask_size(task: BlockTask, cost: StageCost) -> int:
-    """Return a number of tiles. Every subtask may evaluate an operand that all tiles of the block share."""
+def choose_subtask_size(task: BlockTask, cost: StageCost, queued_tile_count: int = 0) -> int:
+    """Return a number of tiles. Every subtask may evaluate an operand that all tiles of the block share.
+
+    Subtasks shrink with queued_tile_count, the node's remaining work, so that the executors finish together.
+    """
+    executor_count = task.launch.context.member.executor_count
+    share_seconds = queued_tile_count * cost.tile_seconds / executor_count
     seconds = max(
-        SUBTASK_SECONDS, SETUP_FACTOR * cost.setup_seconds, get_overhead_seconds(task) / SETUP_FACTOR
+        SUBTASK_SECONDS,
+        min(SUBTASK_SECONDS_PER_EXECUTOR * executor_count, share_seconds / 2),
+        SETUP_FACTOR * cost.setup_seconds,
+        get_overhead_seconds(task) / SETUP_FACTOR,
     )
     return max(1, int(min(task.tile_count, seconds / max(cost.tile_seconds, 1e-9))))
 

@@ -26,7 +26,7 @@ from reorder.node.scheduling.actions import (
 from reorder.node.scheduling.adoption import ResultAdopter
 from reorder.node.scheduling.assembly import plan_part_targets
 from reorder.node.scheduling.finished import FinishedTasks
-from reorder.node.scheduling.issue import IssueQueue
+from reorder.node.scheduling.issue import MAX_AFFINITY_TASKS, IssueQueue
 from reorder.node.scheduling.launch import NodeLaunch, StageCost
 from reorder.node.scheduling.migration import ResultReceiver, ResultSender
 from reorder.node.scheduling.outcomes import (
@@ -89,6 +89,8 @@ from reorder.protocol.version import Version
 from reorder.storage.interface import StorageFullError, Store
 
 ADMITTED_TASKS_PER_EXECUTOR = 64
+READY_TASKS_PER_EXECUTOR = 2
+"""Admission pauses at this many, because no task is issued while thousands are admitted."""
 FETCH_FRACTION = 0.25
 """Share of the arena that remote inputs of admitted tasks may take."""
 _SUCCESS = TaskStatus.SUCCESS
@@ -118,6 +120,7 @@ class Scheduler:
         self._adopter = ResultAdopter(store, self.issue, self._cache, self._table)
         self._uploads = UploadReceiver(self._table)
         self._max_admitted = ADMITTED_TASKS_PER_EXECUTOR * member.executor_count
+        self._max_ready = max(MAX_AFFINITY_TASKS, READY_TASKS_PER_EXECUTOR * member.executor_count)
         self._max_fetch_bytes = FETCH_FRACTION * member.memory_bytes
         self._payloads: dict[bytes, bytes] = {}
         self._squash_count = 0
@@ -275,6 +278,10 @@ class Scheduler:
     def _can_admit(self, task: Task) -> bool:
         if not (count := len(self._table.tasks) - self._table.release_count) or type(task) is ReleaseTask:
             return True
+        has_backlog = self.issue.get_oldest_task() is not None and len(self.issue.ready) > self._max_ready
+        # A ReleaseTask frees its block only once every task before it has been admitted.
+        if has_backlog and not task.launch.releases_blocks:
+            return False
         return count < self._max_admitted and self._resolver.fetched_bytes <= self._max_fetch_bytes
 
     def _admit_task(self, task: Task) -> None:
@@ -349,7 +356,7 @@ class Scheduler:
                 and (task in table.splits or costs.exceeds_split_seconds(task, cost, task.tile_count))
             ):
                 split = table.split_block(task)
-                task = split.plan_subtask(cost)
+                task = split.plan_subtask(cost, len(self.issue.ready))
                 table.open_subtask(split, task)
             if (inputs := pin_inputs(task)) is None:
                 return

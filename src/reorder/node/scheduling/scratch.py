@@ -102,7 +102,15 @@ class ScratchBudget:
         self._store.reserve_memory(0)
 
     def _compute_excess_bytes(self, task: Task, running: Collection[Task]) -> int:
-        return _get_scratch_bytes(task) + sum(map(_get_scratch_bytes, running)) - self._share_bytes
+        sizes = [item.scratch_bytes or _record_scratch_bytes(item) for item in (task, *running)]
+        return sum(sizes) - self._share_bytes
+
+
+def _record_scratch_bytes(task: Task) -> int:
+    """Each issue adds up all running tasks, so a task is estimated only once."""
+    if task.scratch_bytes is None:
+        task.scratch_bytes = _get_scratch_bytes(task)
+    return task.scratch_bytes
 
 
 def _get_scratch_bytes(task: Task) -> int:

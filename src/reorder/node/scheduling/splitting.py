@@ -61,10 +61,11 @@ class SplitBlock:
         ranges = find_subtask_ranges(loop.get_tile_ranges(self.task.block), int(self.is_pending.argmax()), 1)
         return ravel_index([start for start, _ in ranges], get_chunk_counts(loop.tiles))
 
-    def plan_subtask(self, cost: StageCost) -> Subtask:
+    def plan_subtask(self, cost: StageCost, queued_block_count: int = 0) -> Subtask:
         """Return the next subtask, which exists only once it is passed to open_subtask."""
         task, rank = self.task, int(self.is_pending.argmax())
-        size = min(choose_subtask_size(task, cost), self._max_subtask_size, self._max_result_count)
+        size = choose_subtask_size(task, cost, task.tile_count * (queued_block_count + 1) - rank)
+        size = min(size, self._max_subtask_size, self._max_result_count)
         window = self.is_pending[rank : rank + size]
         tile_count = len(window) if window.all() else int(window.argmin())
         ranges = find_subtask_ranges(task.stage.loop.get_tile_ranges(task.block), rank, tile_count)

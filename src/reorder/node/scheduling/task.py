@@ -61,6 +61,8 @@ class Task(InputSet):
     seconds = 0.0
     """Running time that has not been reported."""
     expected_seconds = 0.0
+    scratch_bytes: int | None = None
+    """The estimate of its temporaries."""
     crashed_members: tuple[Member, ...] = ()
     """Where an executor has ended during this task, in order."""
     crash: ExecutorCrash | None = None
