@@ -5,14 +5,17 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
+from itertools import product
+from math import lcm
 from pathlib import Path
 from typing import Any
 
 import click
 import netCDF4
 import numpy as np
+import psutil
 import xarray as xr
 from numpy.typing import NDArray
 
@@ -23,6 +26,7 @@ from benchmarks.harness.report import check_equal, output_option, print_line, wr
 
 STEPS_PER_FILE = 4
 MAP_SHAPE = (6, 8)
+RECOVERY_STATISTICS = ("recoveries", "replays_restricted", "replays_full", "tasks_recomputed", "tasks_reused")
 
 
 @click.group(help=__doc__)
@@ -34,13 +38,21 @@ def main() -> None:
 def measure_step(name: str, results: dict[str, Any], local_cluster: ro.LocalCluster) -> Iterator[None]:
     def read_clocks() -> NDArray[np.float64]:
         times = [process.cpu_times() for process in get_process_tree(local_cluster.launcher.pid)]
-        return np.array([time.perf_counter(), time.process_time(), sum(sum(item[:4]) for item in times)])
+        node_seconds = 0.0
+        for pid in local_cluster.node_pids:
+            with suppress(psutil.NoSuchProcess):
+                node_seconds += sum(psutil.Process(pid).cpu_times()[:2])
+        cluster_seconds = sum(sum(item[:4]) for item in times)
+        return np.array([time.perf_counter(), time.process_time(), cluster_seconds, node_seconds])
 
     start = read_clocks()
     yield
     seconds = (read_clocks() - start).tolist()
-    results[name] = dict(zip(("seconds", "client_cpu_seconds", "cluster_cpu_seconds"), seconds, strict=True))
-    print_line("{:<24}{:8.2f} s, CPU of the client {:.2f} s, of the cluster {:.2f} s".format(name, *seconds))
+    keys = ("seconds", "client_cpu_seconds", "cluster_cpu_seconds", "daemon_cpu_seconds")
+    results[name] = dict(zip(keys, seconds, strict=True))
+    print_line(
+        "{:<24}{:8.2f} s; CPU: client {:.2f}, cluster {:.2f}, its daemons {:.2f}".format(name, *seconds)
+    )
 
 
 def write_file(directory: Path, index: int) -> None:
@@ -89,52 +101,59 @@ def measure_files(
     write_report("full_size_counts S4", results, output)
 
 
-@main.command("shuffle", help="S3: transpose the blocks of one array, with each fan-in.")
+@main.command("shuffle", help="S3: turn blocks of rows into blocks of columns, with each fan-in.")
 @click.option("--fan-ins", default="16,700", show_default=True, callback=cluster.parse_integers)
-@click.option("--gigabytes", type=click.FloatRange(min=0.001), default=4.0, show_default=True)
-@click.option("--hosts", "host_count", type=click.IntRange(min=1), default=4, show_default=True)
+@click.option("--blocks", "block_count", type=click.IntRange(min=1), default=64, show_default=True)
+@click.option("--block-bytes", type=click.IntRange(min=1 << 20), default=64_000_000, show_default=True)
 @cluster.cores_option
-@cluster.make_nodes_option(4)
+@cluster.make_nodes_option(8)
 @output_option
 def measure_shuffle(
     fan_ins: list[int],
-    gigabytes: float,
-    host_count: int,
+    block_count: int,
+    block_bytes: int,
     core_count: int,
     node_count: int,
     output: Path | None,
 ) -> None:
+    """The target blocks and their fragments have full size. The source blocks shrink with the fan-in."""
     results: dict[str, Any] = {}
-    options: dict[str, Any] = {"hosts": host_count, "memory_limit": int(12e9 * gigabytes / node_count + 1e9)}
-    with ro.LocalCluster(nodes=node_count, **options) as local_cluster:
-        for fan_in in fan_ins:
-            tile_length = round((gigabytes * 1e9 / 8) ** 0.5 / fan_in)
-            length = tile_length * fan_in
-            with ro.connect(local_cluster.address, max_block_elements=tile_length * length) as client:
-                starts = ro.arange(length, dtype=float, chunks=tile_length) * length
-                rows = (starts[:, None] + np.arange(length)).persist()
-                client.sync()
-                for repetition in range(3):
-                    with measure_step(f"fan-in {fan_in}, run {repetition}", results, local_cluster):
-                        columns = rows.rechunk((length, tile_length))
-                        corner = float(columns[-1, -1])
+    row_count = lcm(*fan_ins)
+    column_count = block_bytes // (8 * row_count)
+    memory_limit = 12 * block_bytes * block_count // node_count + (1 << 30)
+    with ro.LocalCluster(node_count, memory_limit, hosts=node_count) as local_cluster:
+        for repetition, fan_in in product(range(3), fan_ins):
+            shape, tile_rows = (row_count, column_count * block_count), row_count // fan_in
+            with ro.connect(local_cluster.address, max_block_elements=tile_rows * shape[1]) as client:
+                starts = ro.arange(row_count, dtype=float, chunks=tile_rows) * shape[1]
+                client.publish("rows", (starts[:, None] + np.arange(shape[1])).persist())
+            with ro.connect(local_cluster.address, commit_interval=3600) as client:
+                rows = client.get_published("rows")
+                for name in ("warm-up", f"fan-in {fan_in}, run {repetition}"):
+                    with measure_step(name, results, local_cluster):
+                        columns = rows.rechunk((-1, column_count))
                         client.session.wait_until_observable()
-                    check_equal(corner, length**2 - 1, "the last element")
-                    check_equal(columns[:, ::997][::991], rows[:, ::997][::991].compute(), "a sample")
+                    expected = np.add.outer(
+                        np.arange(0, row_count, 7) * shape[1], np.arange(0, shape[1], 997)
+                    )
+                    check_equal(columns[::7, ::997], expected, "a sample")
                     del columns
-                del rows
+                client.unpublish("rows")
     write_report("full_size_counts S3 shuffle", results, output)
 
 
+def increment_tile(tile: NDArray[Any]) -> NDArray[Any]:
+    return tile + 1
+
+
 def sleep_and_increment(tile: NDArray[Any], seconds: float) -> NDArray[Any]:
-    if seconds:
-        time.sleep(seconds)
+    time.sleep(seconds)
     return tile + 1
 
 
 @main.command("blocks", help="S3: steps on many small blocks, undisturbed and with a node killed.")
 @click.option("--blocks", "block_count", type=click.IntRange(min=1), default=470_000, show_default=True)
-@click.option("--steps", "step_count", type=click.IntRange(min=2), default=4, show_default=True)
+@click.option("--steps", "step_count", type=click.IntRange(min=2), default=3, show_default=True)
 @click.option("--kill-at", "kill_fraction", type=click.FloatRange(0, 1), default=0.7, show_default=True)
 @cluster.cores_option
 @cluster.make_nodes_option(16)
@@ -160,12 +179,12 @@ def measure_blocks(
                     threading.Timer(delay, local_cluster.kill_node, [1]).start()
                 array = ro.arange(8 * block_count, chunks=8)
                 for _ in range(step_count):
-                    array = ro.map_blocks(partial(sleep_and_increment, seconds=0), array, dtype=array.dtype)
+                    array = ro.map_blocks(increment_tile, array, dtype=array.dtype)
                 total = int(array.sum())
                 client.sync()
             check_equal(total, (np.arange(8 * block_count) + step_count).sum(), "the sum")
             statistics = results[name]["statistics"] = client.get_stats()
-            print_line(str({key: value for key, value in statistics.items() if "re" in key and value}))
+            print_line(", ".join(f"{key}={statistics[key]}" for key in RECOVERY_STATISTICS))
     print_line(f"The kill costs {results['killed']['seconds'] / results['undisturbed']['seconds']:.2f}x")
     write_report("full_size_counts S3 blocks", results, output)
 

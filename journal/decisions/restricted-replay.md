@@ -133,7 +133,7 @@ cuts follow each other, and a larger `commit_interval` raises it.
 ## Limits
 
 - Only the oldest launch of the window keeps its finished passes, and not one that reads or fills the result cache.
-- The plan runs on the I/O thread, and is abandoned beyond 50,000 blocks. Stages that read only files do not count.
+- The plan runs on the I/O thread, in [slices of 5,000 blocks](../measurements/full-size-counts.md#blocks).
 
 ## How it is tested
 

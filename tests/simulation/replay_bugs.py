@@ -18,9 +18,9 @@ def omit_halo_from_slice():
 
     def plan_without_halo(planner, entry, stage_index, stage):
         if not stage.per_tile:
-            return plan_run(planner, entry, stage_index, stage)
+            return (yield from plan_run(planner, entry, stage_index, stage))
         with patch.object(Stage, "get_block_reads", get_reads_within_block):
-            return plan_run(planner, entry, stage_index, stage)
+            return (yield from plan_run(planner, entry, stage_index, stage))
 
     get_block_reads, plan_run = Stage.get_block_reads, replay_plan.ReplayPlanner._plan_run
     return patch.object(replay_plan.ReplayPlanner, "_plan_run", plan_without_halo)

@@ -8,7 +8,9 @@ import numpy as np
 import pytest
 
 import reorder as ro
+from reorder.driver.core import replay_plan, restricted_replay
 from reorder.driver.settings import Settings
+from reorder.primitives.stage import Stage
 from tests.simulation import driver_adapter, front_end_adapter, kernels, node_adapter
 from tests.simulation.block_stores import NodeDisk
 from tests.simulation.cluster import SimulatedCluster
@@ -171,6 +173,23 @@ def test_fault_repeats_only_the_lost_tiles(seed, inject_fault, max_repeated_coun
     run = run_job(seed, inject_fault, "restricted", **settings)
     assert run.statistics["replays_full"] == 0
     assert run.count_repeated_tiles() <= max_repeated_count
+
+
+def test_plan_returns_to_the_event_loop_after_each_slice(monkeypatch):
+    """The driver sends heartbeats between two calls of advance."""
+    block_counts, advance = [], restricted_replay.RestrictedReplay.advance
+
+    def count_followed_blocks(replay, *arguments):
+        with patch.object(Stage, "get_block_reads", autospec=True, side_effect=Stage.get_block_reads) as mock:
+            advance(replay, *arguments)
+        block_counts.append(mock.call_count)
+
+    monkeypatch.setattr(replay_plan, "SLICE_COST", 3)
+    monkeypatch.setattr(restricted_replay.RestrictedReplay, "advance", count_followed_blocks)
+    run = run_job(0, kill_node, "restricted")
+    assert (run.statistics["replays_restricted"], run.statistics["replays_full"]) == (1, 0)
+    assert run.count_repeated_tiles() <= MAX_LOST_TILES
+    assert max(block_counts) <= 3 < sum(block_counts)
 
 
 @pytest.mark.parametrize("inject_fault", [kill_node, add_node, detach_client])

@@ -5,14 +5,15 @@ its inputs where the original did.
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable, Iterable, Mapping
-from functools import reduce
-from itertools import pairwise
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from itertools import chain, pairwise, starmap
 from math import prod
+from operator import itemgetter
 from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from reorder.primitives import expressions
 from reorder.primitives.axes import make_identity_axes
@@ -26,9 +27,6 @@ from reorder.protocol.grid import (
     encode_chunks,
     get_bounds,
     get_chunk_counts,
-    get_region_shape,
-    is_empty_region,
-    merge_regions,
 )
 from reorder.protocol.version import Version
 
@@ -53,10 +51,18 @@ def find_blocks(grid: Grid, regions: Iterable[Region]) -> list[int]:
     """Return, in order, the cells of grid that have elements in any of regions."""
     bounds = [get_bounds(chunks) for chunks in grid]
     mask = np.zeros(get_chunk_counts(grid), bool)
-    for region in set(regions):
-        if not is_empty_region(region):
-            spans = zip(bounds, region, strict=True)
-            mask[tuple([slice(*_find_chunks(axis_bounds, *span)) for axis_bounds, span in spans])] = True
+    regions = set(regions)
+    spans = np.fromiter(chain.from_iterable(chain.from_iterable(regions)), np.int64)
+    spans = spans.reshape(len(regions), len(grid), 2)
+    spans = spans[(spans[..., 0] < spans[..., 1]).all(axis=1)]
+    for axis, axis_bounds in enumerate(map(np.asarray, bounds)):
+        spans[:, axis, 0] = axis_bounds.searchsorted(spans[:, axis, 0], "right") - 1
+        spans[:, axis, 1] = axis_bounds.searchsorted(spans[:, axis, 1])
+    is_single = (spans[..., 1] - spans[..., 0] == 1).all(axis=1)
+    if is_single.any():
+        mask[tuple(spans[is_single, :, 0].T)] = True
+    for box in spans[~is_single].tolist():
+        mask[tuple(starmap(slice, box))] = True
     for axis, chunks in enumerate(grid):
         if any(size == 0 for size, _ in chunks):
             mask[(*[slice(None)] * axis, np.diff(np.asarray(bounds[axis])) == 0)] = False
@@ -98,7 +104,8 @@ def divide_stage(stage: Stage, regions: list[Region], part_count: int) -> Stage 
     """
     if len(stage.outputs) != 1 or stage.base is not None or stage.loop.origin or stage.is_upload:
         return None
-    (output,), hull = stage.outputs, reduce(merge_regions, regions)
+    (output,) = stage.outputs
+    hull = tuple([(min(spans)[0], max(map(itemgetter(1), spans))) for spans in _transpose_regions(regions)])
     version, identity = output.version, make_identity_axes(len(hull))
     if stage.per_tile and stage.digested is None:
         loop = _divide_tile_loop(stage.loop, output, hull, part_count)
@@ -113,6 +120,10 @@ def divide_stage(stage: Stage, regions: list[Region], part_count: int) -> Stage 
     placement = placement.assign_blocks(dict(zip(blocks, shards, strict=True)))
     output = Output(Version(version.serial, version.dtype_code, grid, placement), output.axes)
     return replace(stage, loop=replace(loop, placement=placement), outputs=(output,))
+
+
+def _transpose_regions(regions: list[Region]) -> list[list[tuple[int, int]]]:
+    return [list(map(itemgetter(axis), regions)) for axis in range(len(regions[0]))]
 
 
 def _divide_chunks(chunks: Chunks, positions: Iterable[int]) -> Chunks:
@@ -146,13 +157,37 @@ def _find_enclosing_blocks(grid: Grid, blocks: list[int], outer_grid: Grid) -> l
     return outer_blocks
 
 
+def _get_cell_ranges(grid: Grid, blocks: Sequence[int]) -> list[tuple[NDArray[Any], NDArray[Any]]]:
+    """Return the starts and the stops of the cells with the indices blocks, for each axis."""
+    ranges, indices = [], np.asarray(blocks, np.int64)
+    for chunks in reversed(grid):
+        bounds = np.asarray(get_bounds(chunks))
+        indices, positions = np.divmod(indices, len(bounds) - 1)
+        ranges.append((bounds[positions], bounds[positions + 1]))
+    return ranges[::-1]
+
+
+def _sum_cell_sizes(grid: Grid, blocks: Sequence[int]) -> int:
+    lengths = [stops - starts for starts, stops in _get_cell_ranges(grid, blocks)]
+    return int(prod(lengths, start=np.ones(len(blocks), np.int64)).sum())
+
+
+def find_first_tiles(loop: Loop, blocks: Sequence[int]) -> list[int]:
+    """Return Loop.get_first_tile of each of blocks."""
+    tiles, counts = np.zeros(len(blocks), np.int64), get_chunk_counts(loop.tiles)
+    for axis, (starts, _) in enumerate(_get_cell_ranges(loop.blocks, blocks)):
+        tiles = tiles * counts[axis] + starts + (loop.origin[axis] if loop.origin else 0)
+    first_tiles: list[int] = tiles.tolist()
+    return first_tiles
+
+
 def count_tiles(original: Stage, derived: Stage) -> int:
     """Return how many tiles of original the blocks of derived amount to."""
     loop, blocks = derived.loop, derived.loop.placement.get_all_blocks()
     if loop.tiles is original.loop.tiles:
-        return sum([prod(get_region_shape(loop.get_tile_ranges(block))) for block in blocks])
+        return _sum_cell_sizes(loop.blocks, blocks)
     version = derived.outputs[0].version
-    nbytes = sum([version.get_region_nbytes(version.get_block_region(block)) for block in blocks])
+    nbytes = _sum_cell_sizes(version.blocks, blocks) * version.dtype.itemsize
     return -(-original.loop.tile_count * nbytes // version.nbytes)
 
 

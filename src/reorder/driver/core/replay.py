@@ -29,8 +29,6 @@ MAX_UNRETIRED_SECONDS = 1.0
 """An unretired launch counts for no more, because it may only have waited for a silent node."""
 PLANNED_BLOCKS_PER_SECOND = 5000
 """Per second that the launches ran. Planning then takes at most about a third of that time."""
-MAX_PLANNED_BLOCKS = 50_000
-"""The I/O thread sends no heartbeat while it plans."""
 LISTING_TIMEOUT_SECONDS = 0.5
 """The window then runs ahead of the replay, so that a further silent node does not idle all others."""
 
@@ -127,7 +125,7 @@ class ReplayController:
         self._restricted = RestrictedReplay(
             [*self._committer.backlog.entries, *([passes.log_entry] if passes else [])],
             [version for entry in self._window.queued for version in entry.get_kept_versions()],
-            min(MAX_PLANNED_BLOCKS, PLANNED_BLOCKS_PER_SECOND * self._seconds),
+            PLANNED_BLOCKS_PER_SECOND * self._seconds,
             self._window.dispatcher,
         )
 

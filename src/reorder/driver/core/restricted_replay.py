@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from reorder.driver.core.block_listing import BlockIndex
 from reorder.driver.core.dispatch import Dispatcher
-from reorder.driver.core.replay_plan import ReplayPlanner, ReplayStep, UnrestrictableReplayError
+from reorder.driver.core.replay_plan import Planning, ReplayPlanner, ReplayStep, UnrestrictableReplayError
 from reorder.driver.core.versions import VersionTable
 from reorder.driver.entry import Entry, Load
 from reorder.protocol.identifiers import NO_SEQUENCE
@@ -29,6 +29,7 @@ class RestrictedReplay:
         self._is_planned = not self._kept
         self._kept += resumed_versions
         self._listing_sequence = NO_SEQUENCE
+        self._planning: Planning[None] | None = None
         self._queued: deque[ReplayStep] = deque()
         self._running: deque[ReplayStep] = deque()
         self.load = Load()
@@ -40,7 +41,7 @@ class RestrictedReplay:
 
     @property
     def is_listing(self) -> bool:
-        return bool(self._listing_sequence) and not self._is_planned
+        return bool(self._listing_sequence) and self._planning is None
 
     @property
     def is_dispatched(self) -> bool:
@@ -64,7 +65,10 @@ class RestrictedReplay:
                 return
             self._follows_launches = dispatcher.last_sequence > self._listing_sequence
             self.has_dispatched = self._follows_launches
-            self._plan_steps(is_live, versions)
+            self._planning = self._planning or self._plan_steps(is_live, versions)
+            next(self._planning, None)
+            if not self._is_planned:
+                return
         if self.needs_epoch:
             return
         fault = tree.launches.fault
@@ -84,13 +88,13 @@ class RestrictedReplay:
     def _fits_beside_running(self, step: ReplayStep, limit: Load) -> bool:
         return not step.follows_pass and self.load.add(step.entry.load).is_within(limit)
 
-    def _plan_steps(self, is_live: Callable[[Version], bool], versions: VersionTable) -> None:
+    def _plan_steps(self, is_live: Callable[[Version], bool], versions: VersionTable) -> Planning[None]:
         view, tree = self._dispatcher.view, self._dispatcher.tree
         index, tree.listings = BlockIndex(view, tree.listings), []
         part_count = max(member.executor_count for member in view.members)
         planner = ReplayPlanner(self._entries, index, is_live, self._max_cost, part_count)
         try:
-            self._queued += planner.plan_steps(versions.allocate_id)
+            self._queued += yield from planner.plan_steps(versions.allocate_id)
         except RecursionError:
             raise UnrestrictableReplayError("an expression is nested too deeply to be rewritten") from None
         self._is_planned, self.tile_count = True, planner.tile_count
