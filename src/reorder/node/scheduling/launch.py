@@ -43,7 +43,7 @@ class NodeLaunch:
         self.command = command
         self.sequence = command.sequence
         self.descriptor: Descriptor = _decode_descriptor(command.descriptor)
-        self.releases_blocks = any([stage.released is not None for stage in self.descriptor.stages])
+        self.releases_blocks = any(stage.released is not None for stage in self.descriptor.stages)
         self.payloads: dict[bytes, bytes | None] = {digest: payloads[digest] for digest in command.digests}
         self.context = context
         self.resolver = resolver
