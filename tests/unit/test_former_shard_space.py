@@ -27,6 +27,10 @@ def test_failed_write_is_retried_after_a_release_or_a_timeout(tmp_path, is_relea
         assert (callbacks, replicas.fault, replicas.value) == ([], None, 0)
         if is_released:
             machine._handle_notice(ShardsReleased(1, [1]))
+        else:
+            machine.handle_tick(59.0)
+            assert not callbacks, "the write must wait while repairs progress"
+            machine.link.is_repair_stalled = True
         machine.handle_tick(2.0 if is_released else 60.0)
         callbacks.pop()(retry_error)
         assert replicas.value == 1
