@@ -129,6 +129,7 @@ def serve_runs(
             ratios = {key: (usage[key] - usage_before[key]) / options.data_bytes for key in usage}
             run["cpu_seconds_per_gb"] = 1e9 * ratios["cpu_seconds"]
             run["read"], run["written"] = ratios["read_bytes"], ratios["written_bytes"]
+            run["dirtied"] = ratios["dirtied_bytes"]
             if "failure" in run:
                 failed_runs[variant], running_cluster = run, None
                 cluster_stack.close()
@@ -221,7 +222,7 @@ def print_runs(name: str, runs: list[Run]) -> None:
     seconds = [run["seconds"] for run in runs]
     text = f"{name}: {np.median(seconds):.2f} s, worst {max(seconds):.2f}"
     text += f", {np.median([run['cpu_seconds_per_gb'] for run in runs]):.1f} CPU-s/GB"
-    for key in ("decoded", "sent", "read", "written"):
+    for key in ("decoded", "sent", "read", "written", "dirtied"):
         text += f", {key} {np.median([run[key] for run in runs]):.2f}x" if key in runs[0] else ""
     print_line(text)
     if "step_seconds" in runs[0]:

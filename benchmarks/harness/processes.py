@@ -32,15 +32,17 @@ def measure_memory(processes: Iterable[psutil.Process], fields: tuple[str, ...])
 def measure_usage(excluded: Iterable[psutil.Process] = ()) -> dict[str, float]:
     """Sum the counters of this process and its descendants, which include those of their ended children.
 
-    The bytes are those of read and write calls, whether or not the page cache served them.
+    The bytes are those of read and write calls, whether or not the page cache served them. dirtied_bytes
+    counts the pages of files on a disk that were changed, also through a mapping.
     """
-    usage = dict.fromkeys(("cpu_seconds", "read_bytes", "written_bytes"), 0.0)
+    usage = dict.fromkeys(("cpu_seconds", "read_bytes", "written_bytes", "dirtied_bytes"), 0.0)
     for process in set(get_process_tree(os.getpid())) - set(excluded):
         with suppress(psutil.Error):
             counters = process.io_counters()
             usage["cpu_seconds"] += sum(process.cpu_times()[:4])
             usage["read_bytes"] += counters.read_chars
             usage["written_bytes"] += counters.write_chars
+            usage["dirtied_bytes"] += counters.write_bytes
     return usage
 
 

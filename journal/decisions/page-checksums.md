@@ -25,6 +25,17 @@ The transfer process verifies what it sends, and the node no longer reads the bl
 reader's next request makes the owner verify the whole block, which it then discards. A report from the transfer process
 was rejected: a read that is served after its lease has ended looks like corruption, and would start an epoch.
 
+## Strips of columns
+
+A tile of 126 columns uses 504 bytes of each page of a block of whole maps, so the shuffle still read 7.8 times the data.
+If the input and the result of a file's shuffle exceed the memory, the stage that decodes the file now stores up to 16
+versions, one per range of the readers' columns. That costs one copy in memory, and the shuffle reads 3.0 times the data. It
+does not apply to a stored array, or to a file whose chunks divide the last axis.
+
+## Cost
+
+Writing a segment takes 0.76 CPU-seconds per GB instead of 0.57. [Spilling the main job](../measurements/spilling.md) has the gains.
+
 ## A wrong guess
 
 The bounding box of a task's reads seemed enough. `anomaly[months == month]` reads every twelfth row of a box that is almost
