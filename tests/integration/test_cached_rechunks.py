@@ -15,6 +15,7 @@ from reorder.demo.runner import time_job
 from reorder.demo.verification import Outputs, compute_expected_outputs, verify_outputs
 from reorder.demo.xarray_job import run_xarray_job
 from reorder.driver.frontend.result_cache import ResultCache
+from reorder.primitives.expressions import get_read_grid
 from tests.array_support import assert_same, make_values
 from tests.capacity_support import (
     SERIES_CHUNKS,
@@ -173,6 +174,12 @@ def smooth_tile(tile):
 
 def overlap_tiles(array, boundary):
     return ro.map_overlap(smooth_tile, array, depth=(0, 1, 1), boundary=boundary, dtype=float)
+
+
+def test_result_of_a_stencil_keeps_one_cell_per_tile(client, tmp_path):
+    """Its consumers have at most one task per cell."""
+    result = overlap_tiles(open_archive(tmp_path).rechunk((-1, 2, 3)), "nearest")
+    assert get_read_grid(result.get_expression()) == result.tiles
 
 
 STEPS = [

@@ -23,6 +23,7 @@ from reorder.primitives.expressions import (
     WarningSite,
     get_nbytes,
     get_read_grid,
+    has_rechunk,
     has_source,
 )
 from reorder.primitives.payload import Payload
@@ -201,6 +202,8 @@ def _plan_cells(call: KernelCall, operands: Sequence[Operand]) -> None:
 
     tile_counts = get_chunk_counts(call.tiles)
     for index, halo in halos.items():
+        if get_max_chunk(cells[index]) == 1 and has_rechunk(expression):
+            continue  # A halo of cached tiles decodes nothing, and longer cells would leave executors idle.
         while (
             get_max_chunk(cells[index]) < min(MIN_CELL_HALOS * halo, tile_counts[index])
             and 2 * count_cell_bytes() <= call.max_bytes
