@@ -2,7 +2,7 @@
 
 ## Problem
 
-With memory of half the data and a large disk, the processes of the main job read 83 times the data
+With memory of half the data and a large disk, the processes of the main job read 69 times the data
 (`benchmarks.beyond_memory --memory 0.5 --disk DIR --cores 4`, 4.15 GB). The archive was decoded once. The rest were
 checksums: every reader of a part of a spilled block verified the whole block. A shuffle has one reader per target
 block, a stencil nine per block, and twelve monthly means twelve.
