@@ -113,3 +113,15 @@ def test_levels_of_30_terabytes_have_large_ranges_and_short_descriptions():
         assert object_bytes // count_fan_out(objects, level) >= 1 << 19
         assert sum(map(len, level)) <= 8
         objects = level
+
+
+def test_object_store_receives_one_request_per_object(tmp_path):
+    values = np.random.default_rng(0).random((48, 128, 64))
+    array = create_array(tmp_path, values, (12, 128, 64), (48, 64, 64))
+    read_ranges, rows = DirectoryBlockStore.read_ranges, np.arange(0, 48, 5)
+    with (
+        patch.object(DirectoryBlockStore, "is_remote", True),
+        patch.object(DirectoryBlockStore, "read_ranges", autospec=True, side_effect=read_ranges) as read,
+    ):
+        np.testing.assert_array_equal(array.take_rows(((0, 48), (0, 65), (0, 64)), rows), values[rows, :65])
+    assert sum(len(call.args[1]) for call in read.call_args_list) == 4

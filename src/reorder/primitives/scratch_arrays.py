@@ -19,6 +19,7 @@ from reorder.primitives.execution import TaskContext
 from reorder.primitives.expressions import Expression, Source, iterate_leaves
 from reorder.primitives.network_access import network_access
 from reorder.primitives.payload import Payload
+from reorder.primitives.range_merging import read_merged_ranges
 from reorder.primitives.scratch_layout import CHECKSUM_BYTES, Piece, ScratchLayout, Segment
 from reorder.protocol.grid import (
     Region,
@@ -179,7 +180,10 @@ class ScratchArray:
         keys = [self._get_key(read.piece.object_index) for read in reads]
         ranges = [(key, *item) for key, read in zip(keys, reads, strict=True) for item in read.list_ranges()]
         try:
-            self.store.read_ranges(ranges)
+            if self.store.is_remote:
+                read_merged_ranges(self.store, ranges)
+            else:
+                self.store.read_ranges(ranges)
         except Exception as error:
             raise self._make_read_error(f"cannot be read ({type(error).__name__}: {error})") from error
         for key, read in zip(keys, reads, strict=True):

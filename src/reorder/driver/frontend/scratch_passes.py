@@ -63,8 +63,8 @@ MIN_REMOTE_RANGE_BYTES = 1 << 20
 """A request to an object store costs more than a read of a file."""
 MIN_SPILL_AMPLIFICATION = 1.8
 """An input goes through scratch if passes would decode or compute it more often than this."""
-SLAB_FRACTION = 0.4
-"""Of the budget, for the output of one slab. The rest is for the buffers of its inputs."""
+SLAB_FRACTION = 0.33
+"""Of the budget, for the output of one slab and again for its buffers. The next slab may overlap with it."""
 
 
 class ScratchAllocator(Protocol):
@@ -194,13 +194,14 @@ class ScratchPlanner(PassPlanner):
             arrays.append(array)
             sources.append(source)
         shared, slab_bytes = find_shared_reads(stage), int(SLAB_FRACTION * budget)
-        boxes, inner_budget = self._plan_boxes(stage, shared, budget - slab_bytes, can_regroup=False)
+        boxes, inner_budget = self._plan_boxes(stage, shared, slab_bytes, can_regroup=False)
         all_markers, block_count = list[Version](), 0
         for box in boxes or [get_loop_box(loop)]:
             operands, buffers = (
                 self._add_buffers(stage, shared, box, inner_budget) if boxes else (stage.operands, [])
             )
-            markers = []
+            # Slabs continue each other's placement, unless they follow that of their buffers.
+            markers, block_count = [], 0 if buffers else block_count
             for slab in _split_box(stage, box, slab_bytes):
                 part = self._restrict_stage(replace(stage, operands=operands), slab, False, block_count)
                 block_count += part.loop.placement.block_count
