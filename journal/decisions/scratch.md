@@ -27,3 +27,21 @@ entry mentions. Names begin with the client's epoch, so a replaced client cannot
 
 **Checksums cover pages of rows, and fragments repeat their faces.** With one checksum per fragment, each of the twelve
 monthly means would read the whole array, and a 3x3 stencil would read it nine times.
+
+**A function's result always goes to scratch if not even one copy fits.** The number of its consumers is unknown, and a
+cost model would make the decoding count depend on a guess. `f(archive).mean()` therefore pays for a write and a read
+that forwarding avoids without scratch. Only a chain whose intermediate results the program drops is forwarded.
+
+**Ranges on a file system may be as small as 256 KB**, and 1 MB on an object store. A merge level costs a whole write
+and read. Neither threshold was measured on a parallel file system.
+
+## Wrong guesses
+
+- A runahead fork continued after an exported launch. Its predicted consumer does not wait for objects as it does for
+  blocks, so it adopted a `ScratchError`. The fork now ends there.
+- Deletion in the background was assumed to be soon enough. On a real full file system, a retry directly after `del`
+  failed again. A launch now waits up to 5 s for pending deletions.
+- Reading only the selected pages was assumed to suit object stores too. With one request per row, the job on 1 GB had
+  not finished after 100 s. Ranges that are at most 1 MB apart are now one request.
+
+The figures are in [the measurements](../measurements/scratch.md).

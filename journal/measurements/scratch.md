@@ -1,0 +1,32 @@
+# The main job through scratch
+
+`benchmarks.beyond_memory --cores 4 --scratch DIR`: 4.15 GB in ERA5's layout, 72 tiles of 64 MB, two hosts without disks.
+
+## Reads and writes
+
+In multiples of the data, for the array version with memory of 0.5. Without scratch, an earlier benchmark read 56 times.
+
+| Change | Decoded | Read | Written |
+| --- | --- | --- | --- |
+| Every result that does not fit is written | 1.0 | 23 | 7.0 |
+| Each monthly mean reads only the pages of its rows | 1.0 | 11 fewer | |
+| The four filters share a pass | 1.0 | 3 fewer | 3.2 fewer |
+
+The last two rows follow from the counts per launch: each of the 12 means read the whole array, and each filter read 1.0
+and wrote 1.07. Faces are the 0.07.
+
+## Ordinary analyses
+
+`benchmarks.large_archive` with two nodes of 256 MiB, and the layout `small`: each of the 23 default analyses decodes the
+archive at most twice. With `steps`, `cumsum` decodes it 3.0 times (5.4 before the inputs of streaming tasks were spilled), because its
+consumer starts inside segments, and `rolling` is refused with or without scratch.
+
+## Planning for 30 TB
+
+7.2 million maps into 519,000 tiles, for 4,096 executors. Nothing ran. The rechunk has three levels and 134 stages in
+73 KB, and is planned in 0.7 s. The description of its result has 503 bytes.
+
+## Faults
+
+39 runs of a small job with merge levels, each with a killed node, a paused node or an interrupt at a random time. Every
+run that was not interrupted gave NumPy's values. One second later no array remained, except once after a pause.
