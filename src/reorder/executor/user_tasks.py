@@ -31,8 +31,9 @@ from reorder.executor.reruns import (
     has_pickled_generator,
     reject_kept_generator,
 )
-from reorder.primitives.execution import BlockRun, FailureHandler, get_user_manifest, tile_copies
+from reorder.primitives.execution import BlockRun, FailureHandler, get_user_manifest
 from reorder.primitives.phase_timers import import_timer
+from reorder.primitives.private_tiles import tile_copies
 from reorder.primitives.recomputation import make_refusal
 from reorder.primitives.source_io import open_file_cache
 from reorder.primitives.stage import Environment, Stage

@@ -6,8 +6,8 @@ import traceback
 from collections.abc import Callable, Container, Iterator, Sequence
 from functools import partial
 from math import prod
+from sys import getrefcount
 from typing import Any, NamedTuple
-from weakref import WeakValueDictionary
 
 import numpy as np
 from msgspec.structs import replace
@@ -26,7 +26,9 @@ from reorder.primitives.expressions.traversal import iterate_leaves
 from reorder.primitives.kernel_results import BLOCK_ERROR_ATTRIBUTE, store_values
 from reorder.primitives.layout import is_piecewise
 from reorder.primitives.phase_timers import copy_timer
+from reorder.primitives.private_tiles import TileCopier
 from reorder.primitives.stage import Axes, Stage, make_identity_axes, map_tile_ranges
+from reorder.primitives.tile_chains import LOCAL_REFERENCE_COUNT
 from reorder.primitives.tiles import (
     PIECE_BYTES,
     PieceConsumer,
@@ -60,8 +62,6 @@ from reorder.user_code.user_modules import is_third_party_path
 CURRENT_TILE, STOP_REQUESTED, KEYS_REQUESTED, LOGGED_TILE = range(4)
 """Indices of the 64-bit words that a node shares with an executor."""
 PROGRESS_BYTES = 32
-MAX_EXPANDED_TILE_BYTES = 16 << 20
-"""A larger tile whose elements share memory, as in a broadcast or a sliding window, is not copied."""
 
 sent_results: list[tuple[str, Any]] = []
 """The records of send_result in the running task."""
@@ -81,8 +81,6 @@ class ResultLimit:
 
 
 result_limit = ResultLimit()
-tile_copies: WeakValueDictionary[int, NDArray[Any]] = WeakValueDictionary()
-"""The copies that functions have received and that are still alive, by id."""
 
 FailureHandler = Callable[[BaseException], None]
 _Tiles = Iterator[NDArray[Any]]
@@ -175,24 +173,8 @@ def map_progress(descriptor: int) -> memoryview:
     return memoryview(mmap.mmap(descriptor, PROGRESS_BYTES)).cast("q")
 
 
-class _TileCopier:
-    """Passes private copies of the tiles to a kernel. Compiled code can write to a read-only array."""
-
-    def __init__(self, kernel: Any, first_index: int) -> None:
-        self._kernel, self._first_index = kernel, first_index
-        self.has_copied_all = True
-        """Of the last call."""
-
-    def __call__(self, *arguments: Any) -> Any:
-        tiles = list(map(_copy_tile, arguments[self._first_index :]))
-        for tile in tiles:
-            tile_copies[id(tile)] = tile
-        self.has_copied_all = all(tile.flags.writeable for tile in tiles)
-        return self._kernel(*arguments[: self._first_index], *tiles)
-
-
-def _copy_tile(tile: NDArray[Any]) -> NDArray[Any]:
-    return tile.copy("A") if tile.flags.forc or tile.nbytes <= MAX_EXPANDED_TILE_BYTES else tile
+def _needs_private_tiles(stage: Stage) -> bool:
+    return bool(stage.per_tile and (manifest := get_user_manifest(stage)) and not manifest.is_stateless)
 
 
 class _KernelCaller:
@@ -202,8 +184,8 @@ class _KernelCaller:
         self._reader = reader
         self._copies_inputs = False
         self.unused_count = _count_unused_operands(stage, kernel)
-        if stage.per_tile and (manifest := get_user_manifest(stage)) and not manifest.is_stateless:
-            self.kernel = _TileCopier(kernel, stage.takes_context + self.unused_count)
+        if _needs_private_tiles(stage):
+            self.kernel = TileCopier(kernel, stage.takes_context + self.unused_count)
         self.copy_result: Callable[[NDArray[Any], NDArray[Any]], None] = copy_rows
         """For a result that has the dtype and shape of the only output."""
 
@@ -239,7 +221,7 @@ class _KernelCaller:
 
         Numba and Cython reject a read-only array. A write in the user's own code stays an error.
         """
-        if type(self.kernel) is _TileCopier and self.kernel.has_copied_all:
+        if type(self.kernel) is TileCopier and self.kernel.has_copied_all:
             return False
         *_, (frame, _) = traceback.walk_tb(error.__traceback__)
         filename = frame.f_code.co_filename
@@ -318,8 +300,11 @@ class BlockRun:
         self._inputs: list[Any] | None = None
         self._read_error: Exception | None = None
         self._object_indices = _list_object_operands(stage)
+        self._needs_private_tiles = _needs_private_tiles(stage)
+        self._can_rerun = not self.first_tile or stage.digested is not None
+        is_last_use = self._needs_private_tiles and self.tile_count == 1 and not self._can_rerun
         try:
-            self._inputs = _get_inputs(stage, self._tile_ranges, reader, self._object_indices)
+            self._inputs = _get_inputs(stage, self._tile_ranges, reader, self._object_indices, is_last_use)
         except Exception as error:
             self._read_error = error
 
@@ -365,8 +350,11 @@ class BlockRun:
             del error  # Its traceback refers to this frame.
 
     def rerun_first_tile(self, kernel: Any) -> tuple[list[NDArray[Any]], list[NDArray[Any]]]:
-        """After a run of a per-tile kernel, return copies of the first tile's results, and new results."""
-        assert self._inputs is not None
+        """After a run of a per-tile kernel, return copies of the first tile's results, and new results.
+
+        This must be the first block of its stage, unless the stage keeps digests.
+        """
+        assert self._inputs is not None and self._can_rerun
         columns, targets = self._split_block(self._inputs)
         first_results = [next(target).copy() for target in targets]
         new_results = [np.zeros_like(values) for values in first_results]
@@ -415,10 +403,11 @@ class BlockRun:
             split_tiles(stage, tile_ranges, operand.axes, operand.expression.shape, values)
             for operand, values in zip(stage.operands, inputs, strict=False)
         ]
+        compact = partial(compact_tile, is_writable=True) if self._needs_private_tiles else compact_tile
         for index in range(unused_count, len(columns)):
             is_compact = inputs[index].flags.c_contiguous
             if not (is_compact and has_consecutive_tiles(stage.operands[index].axes, tile_ranges)):
-                columns[index] = map(compact_tile, columns[index])
+                columns[index] = map(compact, columns[index])
         targets = [
             split_tiles(stage, tile_ranges, output.axes, output.version.shape, values)
             for output, values in zip(stage.outputs, self._outputs, strict=True)
@@ -542,9 +531,16 @@ def _list_object_operands(stage: Stage) -> list[int]:
 
 
 def _get_inputs(
-    stage: Stage, tile_ranges: Region, reader: Reader, skipped_indices: Container[int] = ()
+    stage: Stage,
+    tile_ranges: Region,
+    reader: Reader,
+    skipped_indices: Container[int] = (),
+    is_last_use: bool = False,
 ) -> list[Any]:
-    """Return the arguments of the kernel for a box of tiles. Arrays are read-only."""
+    """Return the arguments of the kernel for a box of tiles.
+
+    Arrays are read-only, except with is_last_use those whose memory has no other reference.
+    """
     if stage.kernel is None:
         return []
     regions = [
@@ -554,9 +550,11 @@ def _get_inputs(
     ]
     if stage.lazy_operands:
         return [RegionReader(*item, reader) for item in regions]
-    inputs = []
-    for values in evaluate_regions(regions, reader):
-        if values.flags.writeable:
+    inputs, pending = [], evaluate_regions(regions, reader)[::-1]
+    while pending:
+        values = pending.pop()
+        is_private = is_last_use and values.flags.owndata and getrefcount(values) == LOCAL_REFERENCE_COUNT
+        if values.flags.writeable and not is_private:
             values = values.view()
             values.flags.writeable = False
         inputs.append(values)

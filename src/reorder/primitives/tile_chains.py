@@ -19,7 +19,7 @@ def _count_local_references() -> int:
     return getrefcount(value)
 
 
-_LOCAL_REFERENCE_COUNT = _count_local_references()
+LOCAL_REFERENCE_COUNT = _count_local_references()
 
 
 @dataclass(frozen=True)
@@ -43,7 +43,7 @@ class TileChain:
             if type(tile) is not ndarray or tile.dtype is not dtype or tile.shape != shape:
                 tile = self._convert_result(tile, arguments)
             elif (
-                getrefcount(tile) > _LOCAL_REFERENCE_COUNT
+                getrefcount(tile) > LOCAL_REFERENCE_COUNT
                 or tile.base is not None
                 or not tile.flags.c_contiguous
             ):

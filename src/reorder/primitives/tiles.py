@@ -91,10 +91,11 @@ def split_tiles(
     )
 
 
-def compact_tile(values: NDArray[Any]) -> NDArray[Any]:
+def compact_tile(values: NDArray[Any], is_writable: bool = False) -> NDArray[Any]:
     """Return read-only values without gaps in memory, keeping the order of the axes and any broadcasting.
 
     NumPy rounds a sum over a strided view differently, and a tile's strides depend on its block.
+    With is_writable, a result that is a contiguous copy is writable.
     """
     if values.flags.forc:
         return values
@@ -106,7 +107,7 @@ def compact_tile(values: NDArray[Any]) -> NDArray[Any]:
             return values
     copy = np.empty_like(distinct)
     copy_rows(copy, distinct)
-    copy.flags.writeable = False
+    copy.flags.writeable = is_writable and copy.flags.forc and copy.shape == values.shape
     return copy if copy.shape == values.shape else np.broadcast_to(copy, values.shape)
 
 
