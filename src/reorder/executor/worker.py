@@ -63,6 +63,7 @@ from reorder.primitives.network_access import NetworkRequired, network_access
 from reorder.primitives.payload import PayloadExpiry
 from reorder.primitives.phase_timers import copy_timer, enable_phase_timers, import_timer, read_timer
 from reorder.primitives.pins import pin_registry
+from reorder.primitives.private_tiles import copy_on_write
 from reorder.primitives.recomputation import UNREPEATABLE_ADVICE, RestartRequired, call_runner, make_refusal
 from reorder.primitives.source_io import open_file_cache, read_counter
 from reorder.primitives.stage import Environment, Stage, make_decoder
@@ -338,6 +339,7 @@ def run_executor(config: ExecutorConfig) -> None:
     faulthandler.enable(config.output_files.stack, all_threads=False)
     faulthandler.register(STACK_SIGNAL, config.output_files.stack, all_threads=False)
     mapper = LocationMapper(config.arenas)
+    copy_on_write.map_private = mapper.map_private
     monitor = UserTaskMonitor(capture, is_confined)
     runner = TaskRunner(mapper, capture, progress, monitor, prepare_confinement() if is_confined else None)
     decode_request = msgpack.Decoder(TaskRequest).decode

@@ -184,8 +184,8 @@ class _KernelCaller:
         self._reader = reader
         self._copies_inputs = False
         self.unused_count = _count_unused_operands(stage, kernel)
-        if _needs_private_tiles(stage):
-            self.kernel = TileCopier(kernel, stage.takes_context + self.unused_count)
+        if _needs_private_tiles(stage) and (manifest := get_user_manifest(stage)):
+            self.kernel = TileCopier(kernel, stage.takes_context + self.unused_count, manifest.code_digest)
         self.copy_result: Callable[[NDArray[Any], NDArray[Any]], None] = copy_rows
         """For a result that has the dtype and shape of the only output."""
 

@@ -67,6 +67,7 @@ class ArenaMapping(Mapping):
         super().__init__(
             descriptor, PAGE_BYTES if self.is_file_backed else self._file_bytes, writable=writable
         )
+        self._descriptor = descriptor
         if self.is_file_backed:
             self._descriptor = os.dup(descriptor)
             weakref.finalize(self, os.close, self._descriptor)
@@ -93,6 +94,19 @@ class ArenaMapping(Mapping):
         mapped_bytes = min(round_up(offset + nbytes, HUGE_PAGE_BYTES), self._file_bytes) - start
         mapping = Mapping(self._descriptor, mapped_bytes, writable=not self.view.readonly, offset=start)
         mapping.advise(mmap.MADV_HUGEPAGE, 0, mapped_bytes)
+        return mapping.view[offset - start : offset - start + nbytes]
+
+    def map_private(self, address: int, nbytes: int) -> memoryview | None:
+        """Return a copy-on-write view of a range of addresses, or None if it is not in this mapping.
+
+        The descriptor that was passed to the constructor must still be open.
+        """
+        offset = address - self.address
+        if not 0 <= offset <= len(self.view) - nbytes:
+            return None
+        start = offset - offset % HUGE_PAGE_BYTES
+        mapped_bytes = min(round_up(offset + nbytes, HUGE_PAGE_BYTES), self._file_bytes) - start
+        mapping = Mapping(self._descriptor, mapped_bytes, writable=True, offset=start, is_private=True)
         return mapping.view[offset - start : offset - start + nbytes]
 
     def verify_checksum(self, location: Location, part: BlockPart | None = None) -> None:

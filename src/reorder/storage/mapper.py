@@ -40,6 +40,13 @@ class LocationMapper:
         arena.prepare_write(location.offset, location.nbytes)
         return view
 
+    def map_private(self, address: int, nbytes: int) -> memoryview | None:
+        """Return a copy-on-write view of a range of an input, or None if no own memory arena has it."""
+        for arena in self._inputs.values():
+            if (view := arena.map_private(address, nbytes)) is not None:
+                return view
+        return None
+
     def check_epoch(self, epoch: Epoch) -> None:
         """Call after reading the inputs: they were valid if no peer has left epoch."""
         for arena in self._task_peers.values():

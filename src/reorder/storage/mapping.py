@@ -50,8 +50,16 @@ class Mapping:
     __slots__ = ("address", "view")
 
     def __init__(
-        self, descriptor: int, nbytes: int, *, writable: bool, populate: bool = False, offset: int = 0
+        self,
+        descriptor: int,
+        nbytes: int,
+        *,
+        writable: bool,
+        populate: bool = False,
+        offset: int = 0,
+        is_private: bool = False,
     ) -> None:
+        """With is_private, a write copies its page and does not reach the file."""
         # The kernel maps a huge page with one entry only if the address is aligned like the file offset.
         reserved_bytes = nbytes + HUGE_PAGE_BYTES
         reserved_address = _map_pages(None, reserved_bytes, 0, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1)
@@ -59,7 +67,8 @@ class Mapping:
         pages = _Pages.from_address(self.address)
         pages.address, pages.nbytes, pages.pid = reserved_address, reserved_bytes, os.getpid()
         protection = mmap.PROT_READ | (mmap.PROT_WRITE if writable else 0)
-        flags = mmap.MAP_SHARED | _MAP_FIXED | (mmap.MAP_POPULATE if populate else 0)
+        flags = (mmap.MAP_PRIVATE if is_private else mmap.MAP_SHARED) | _MAP_FIXED
+        flags |= mmap.MAP_POPULATE if populate else 0
         _map_pages(self.address, nbytes, protection, flags, descriptor, offset)
         view = memoryview(pages).cast("B")[:nbytes]
         self.view = view if writable else view.toreadonly()
