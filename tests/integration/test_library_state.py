@@ -4,11 +4,13 @@ import mimetypes
 import os
 
 import numpy as np
+import psutil
 import pytest
 import scipy.linalg
 
 import reorder as ro
 from tests.executor_support import ExecutorProcess
+from tests.support import connect_to_empty_cluster
 
 
 def test_a_failed_launch_leaves_no_change_in_an_installed_library(client):
@@ -92,3 +94,19 @@ def test_a_discarded_function_that_only_captures_an_array_costs_no_executor(tmp_
         process_id = read_process_id(sequence=1)
         executor.run_task(lambda tile: tile * weights, sequence=2)
         assert read_process_id(sequence=3, squashed_sequence=2) == process_id
+
+
+def test_a_caught_error_keeps_the_executors_that_ran_only_retired_launches(shared_cluster):
+    def read_process_ids():
+        return set(ro.map(lambda _: os.getpid(), range(64)))
+
+    def raise_error():
+        with pytest.raises(np.linalg.LinAlgError):
+            ro.linalg.inv(ro.zeros((2, 2)))
+
+    with connect_to_empty_cluster(shared_cluster, runahead=False):
+        raise_error()
+        process_ids = read_process_ids()
+        raise_error()
+        read_process_ids()
+        assert all(map(psutil.pid_exists, process_ids))

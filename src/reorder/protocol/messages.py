@@ -226,6 +226,8 @@ class Squash(Command):
     """Cancel every task that starts after key, among the launches received so far."""
 
     key: TaskKey
+    first_discarded_sequence: int = 0
+    """Older launches have retired and are not undone, so what they left in an executor stays valid."""
 
 
 class StopEffects(Command):

@@ -124,8 +124,8 @@ class Dispatcher:
         self._defined_bytes += sum(map(len, new_payloads.values()))
         self.tree.forward_command(DefinePayloads(self.view.epoch, None, self._fan_out, new_payloads, replace))
 
-    def squash_after(self, key: TaskKey) -> None:
-        self.tree.forward_command(Squash(self.view.epoch, None, self._fan_out, key))
+    def squash_after(self, key: TaskKey, first_discarded_sequence: int = 0) -> None:
+        self.tree.forward_command(Squash(self.view.epoch, None, self._fan_out, key, first_discarded_sequence))
 
     def stop_effects(self) -> SequenceNumber:
         """Return the sequence number that the barrier watermark reaches when the stale tasks have ended."""

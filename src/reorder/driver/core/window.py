@@ -46,6 +46,8 @@ class Window:
         """What the nodes hold. A replay can queue more than fits in the window."""
         self._by_sequence: dict[SequenceNumber, Entry] = {}
         self._last_ordinal = 0
+        self._has_unsquashed_dispatches = False
+        """reset_entries has undone dispatches, whose sequence numbers are no longer known."""
 
     @property
     def is_empty(self) -> bool:
@@ -408,11 +410,19 @@ class Window:
 
     def requeue_entries(self, retired_entries: Iterable[Entry] = ()) -> None:
         """Undo every dispatch. retired_entries, which are older than the window, join it again."""
-        self.dispatcher.squash_after(FIRST_TASK_KEY)
+        retired_entries = list(retired_entries)
+        entries = chain(self.complete, self.running, self.running_predictions)
+        first_sequence = min(
+            [entry.sequence for entry in entries if entry.sequence], default=self.dispatcher.last_sequence + 1
+        )
+        is_exact = not (retired_entries or self._has_unsquashed_dispatches)
+        self.dispatcher.squash_after(FIRST_TASK_KEY, first_sequence if is_exact else 0)
         self.reset_entries(retired_entries)
+        self._has_unsquashed_dispatches = False
 
     def reset_entries(self, retired_entries: Iterable[Entry] = ()) -> None:
         """Like requeue_entries, if the nodes run nothing of this epoch."""
+        self._has_unsquashed_dispatches = True
         self.fault = None
         self.queued_predictions.clear()
         self._drop_entries(self.running_predictions)

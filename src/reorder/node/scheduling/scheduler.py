@@ -182,7 +182,7 @@ class Scheduler:
             case Squash():
                 self._squash_count += 1
                 self._table.squash_tasks(event.key)
-                self._table.actions.append(ReportSquash(event.key[0]))
+                self._table.actions.append(ReportSquash(max(event.key[0], event.first_discarded_sequence)))
                 self._adopter.abandon_unlinked_tasks()
                 self._cache.handle_squash(self._context.epoch, event.key)
                 self._uploads.discard_blocks(self._table.backlog.is_closed)
