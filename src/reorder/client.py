@@ -5,6 +5,7 @@ import importlib
 import logging
 import os
 import threading
+import time
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack
 from functools import cached_property, reduce
@@ -21,9 +22,11 @@ from reorder.dashboard.history import SessionHistory
 from reorder.deploy.batch.client_checks import (
     JobMonitor,
     check_durable_storage,
+    has_job_storage,
     is_unscaled_batch_cluster,
     wait_for_batch_nodes,
 )
+from reorder.deploy.checkpointing import STANDBY_DRIVER_PREFIX
 from reorder.deploy.local import LocalCluster
 from reorder.driver.backend import ThreadBackend
 from reorder.driver.frontend import faults
@@ -109,12 +112,15 @@ def _has_repeated_elements(view: object) -> bool:
 class Client:
     """The driver of a cluster. New arrays belong to the most recently connected client that is still open."""
 
+    _driver_prefix = "driver"
+
     def __init__(self, address: str | os.PathLike[str] | None, settings: Settings) -> None:
         self.cluster: LocalCluster | None = None
         """The embedded cluster, if connect was called without an address."""
         self._pid = os.getpid()
         self._settings = settings
         self._session: Session | None = None
+        self._checkpointer: Any = None
         self._attach_lock = threading.Lock()
         self._is_closed = self._is_reused = False
         self._owning_blocks: list[bool] = []
@@ -155,13 +161,10 @@ class Client:
         scratch_store = open_scratch(self._settings, self._connection)
         wait_for_batch_nodes(self.address, self._connection, node_count=None)
         with ExitStack() as resources:
-            backend = ThreadBackend(self._connection, self._settings)
-            resources.callback(backend.close)
-            backend.start_thread()
-            session = Session(backend, _create_arrays)
+            backend, session = self._open_session(resources)
             resources.callback(session.close)
             session.scratch.attach_store(scratch_store, get_scratch_prefix(self._connection))
-            job_monitor = JobMonitor(self.address, self._connection, session.channel)
+            job_monitor = JobMonitor(self.address, self._connection, session.channel, session.waiter)
             session.waiter.check_cluster = job_monitor.check_jobs
             self._history = SessionHistory()
             backend.post_call(self._history.attach_to_core, backend.core)
@@ -172,6 +175,10 @@ class Client:
                 session, VariableDirectory(self.address, self._connection), is_recording=self.cluster is None
             )
             resources.callback(self._variable_names.close)
+            if self._connection.checkpoint is not None:
+                module = importlib.import_module("reorder.xarray.automatic_checkpoints")
+                self._checkpointer = module.Checkpointer(session, self.address, self._connection)
+                resources.callback(self._checkpointer.stop_thread)
             self._resources.enter_context(resources.pop_all())
         resolve_session(self._get_session, session)
         self._session = session
@@ -185,6 +192,27 @@ class Client:
                 "" if orphan_count == 1 else "s",
             )
         return session
+
+    def _open_session(self, resources: ExitStack) -> tuple[ThreadBackend, Session]:
+        """Wait for as long as the driver is the process that writes a checkpoint in place of a client."""
+        is_waiting = False
+        while True:
+            with ExitStack() as attempt:
+                backend = ThreadBackend(self._connection, self._settings, self._driver_prefix)
+                attempt.callback(backend.close)
+                backend.start_thread()
+                try:
+                    session = Session(backend, _create_arrays)
+                except ClusterError as error:
+                    if f"attached driver {STANDBY_DRIVER_PREFIX}-" not in str(error):
+                        raise
+                else:
+                    resources.enter_context(attempt.pop_all())
+                    return backend, session
+            if not is_waiting:
+                is_waiting = True
+                _logger.warning("Waiting for the cluster to finish a checkpoint.")
+            time.sleep(0.2)
 
     def _apply_settings(self, settings: Settings) -> None:
         self.session.default_mode = settings.mode
@@ -231,7 +259,9 @@ class Client:
         self.session.check_open()
         with self.session.lock:
             self.session.raise_thread_error()
-            if durable:
+            if durable and self._checkpointer and has_job_storage(self.session):
+                self._checkpointer.write_live_arrays()
+            elif durable:
                 check_durable_storage(self.session)
                 make_arrays_durable(self.session, allow_references)
             else:
@@ -301,6 +331,14 @@ class Client:
         """
         if not isinstance(name, str):
             raise TypeError(f"name must be a str, not {type(name).__name__}")
+        self._publish_value(name, array, allow_references)
+        self._write_due_checkpoint()
+
+    def _write_due_checkpoint(self) -> None:
+        if self._checkpointer is not None:
+            self._checkpointer.write_if_due()
+
+    def _publish_value(self, name: str, array: Any, allow_references: bool) -> None:
         if isinstance(array, Array):
             with self.session.get_lock():
                 array = prepare_publication(array)
@@ -321,6 +359,8 @@ class Client:
 
     def get_published(self, name: str) -> Any:
         """Return a copy-on-write copy of what was published as name."""
+        if self.session and self._checkpointer is not None:
+            self._checkpointer.restore_lost_names()
         return importlib.import_module("reorder.xarray.publishing").get_published(self.session, name)
 
     def get_published_names(self) -> list[str]:
@@ -328,6 +368,7 @@ class Client:
 
     def unpublish(self, name: str) -> None:
         self.session.unpublish(name)
+        self._write_due_checkpoint()
 
     def checkpoint(
         self,
@@ -345,6 +386,8 @@ class Client:
         record: CheckpointRecord = importlib.import_module("reorder.xarray.checkpoints").write_checkpoint(
             self.session, url, values, incremental, storage_options
         )
+        if self._checkpointer is not None:
+            self._checkpointer.follow_explicit_checkpoint(url, storage_options)
         return record
 
     def recover_arrays(self) -> dict[str, Array]:
@@ -380,6 +423,10 @@ class Client:
             with self._resources:
                 self._is_closed = True
                 if self._session is not None:
+                    if wait and self._checkpointer is not None:
+                        self._checkpointer.close()
+                    elif self._checkpointer is not None:
+                        self._checkpointer.stop_thread()
                     release_holds = plan_hold_release(self._session, keep_arrays, self.cluster is not None)
                     self._session.close(wait, keep_arrays and self.cluster is None)
                     release_holds()

@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 import click
 
 from reorder.coordinator.config import ClusterSettings
+from reorder.deploy.checkpointing import DEFAULT_INTERVAL
 
 CommandFunction = TypeVar("CommandFunction", bound=Callable[..., Any])
 
@@ -59,6 +60,18 @@ resource_options = _combine_options(
     click.option("--disk-limit", metavar="SIZE", help="Per node.  [default: 20 times the memory limit]"),
     click.option(
         "--preload", metavar="MODULE", multiple=True, help="Import once for all executors. Repeatable."
+    ),
+)
+
+checkpoint_options = _combine_options(
+    click.option(
+        "--checkpoint", metavar="URL", help="Resume the published names from here, and write them here."
+    ),
+    click.option(
+        "--checkpoint-interval",
+        type=click.FloatRange(min=0),
+        default=DEFAULT_INTERVAL,
+        help="Seconds between checkpoints, while the names change.",
     ),
 )
 

@@ -26,6 +26,7 @@ from reorder.deploy.local import LocalCluster
 @options.connection_file_option
 @options.data_directory_option
 @options.resource_options
+@options.checkpoint_options
 @options.make_policy_options(is_inherited=True)
 @click.option(
     "--advertised-host", default="127.0.0.1", help="Address of this host, if other hosts are to join."

@@ -30,10 +30,18 @@ class Snapshot(NamedTuple):
     profile: LineProfile
     failures: list[tuple[Origin, float]]
     epochs: list[EpochEvent]
+    latest_checkpoint: str = ""
+    checkpoint_error: str = ""
 
 
 def take_snapshot(session: Session, history: SessionHistory) -> Snapshot:
     """Raise TimeoutError if the I/O thread does not answer."""
+    return _take_core_snapshot(session, history)._replace(
+        latest_checkpoint=session.waiter.latest_checkpoint, checkpoint_error=session.checkpoint_error
+    )
+
+
+def _take_core_snapshot(session: Session, history: SessionHistory) -> Snapshot:
     if session.is_closed:
         return _copy_state(session.core, history)._replace(state="closed")
     result: Future[Snapshot] = Future()

@@ -61,6 +61,8 @@ def build_summary(
         "nodes": _summarize_nodes(snapshot.view.members, status),
         "faults": _summarize_faults(snapshot, faults),
         "events": _summarize_epochs(snapshot, status),
+        "checkpoint": _truncate(snapshot.latest_checkpoint),
+        "checkpoint_error": _truncate(snapshot.checkpoint_error),
         "jobs": _summarize_jobs(snapshot.view.members, job_table),
     }
 

@@ -19,6 +19,12 @@ from reorder.coordinator.config import (
     SHUTDOWN_MARKER_NAME,
     ClusterSettings,
 )
+from reorder.deploy.checkpointing import (
+    DEFAULT_INTERVAL,
+    StandbyWriter,
+    make_checkpoint_settings,
+    record_checkpoint_settings,
+)
 from reorder.deploy.directories import CONNECTION_FILE_NAME
 from reorder.deploy.launcher import Launcher
 from reorder.deploy.local_servers import COORDINATOR_NAMES, LocalServers
@@ -81,6 +87,9 @@ class LocalCluster:
         startup_timeout: Seconds to wait for processes to join the cluster.
         scratch: The default of its clients: a shared directory or a URL, for data that does not fit.
         scratch_options: The storage_options of that URL. The connection file holds them.
+        checkpoint: A shared directory or a URL. The published names are resumed from it, and written to it.
+        checkpoint_interval: Seconds between those checkpoints, while the names change.
+        checkpoint_options: The storage_options of that URL. The connection file holds them.
     """
 
     def __init__(
@@ -101,8 +110,12 @@ class LocalCluster:
         startup_timeout: float = 180.0,
         scratch: str | os.PathLike[str] | None = None,
         scratch_options: Mapping[str, Any] | None = None,
+        checkpoint: str | os.PathLike[str] | None = None,
+        checkpoint_interval: float = DEFAULT_INTERVAL,
+        checkpoint_options: Mapping[str, Any] | None = None,
     ) -> None:
         scratch_defaults = make_scratch_defaults(scratch, scratch_options)
+        checkpoint_settings = make_checkpoint_settings(checkpoint, checkpoint_interval, checkpoint_options)
         settings = ClusterSettings.from_options(
             expected_node_count=check_count(nodes, "nodes"),
             replica_count=None if replicas is None else check_count(replicas, "replicas"),
@@ -134,7 +147,9 @@ class LocalCluster:
             self.connection = self._servers.connection
             owner_pid = self.launcher.pid if self.launcher.is_temporary else None
             record_scratch_defaults(self.address, self.connection, scratch_defaults, owner_pid)
+            record_checkpoint_settings(self.address, self.connection, checkpoint_settings)
             self._replica_count = self._servers.start_all().replica_count
+            self._standby_writer = StandbyWriter(self.address, self.connection)
         except BaseException:
             self.launcher.close()
             raise
@@ -246,6 +261,7 @@ class LocalCluster:
 
         Raise ClusterError if the nodes that could not save their blocks may have had every copy of one.
         """
+        self._standby_writer.close()
         notify_shutdown(self.connection.coordinators)
         status = None if self.launcher.is_temporary else self._fetch_final_status()
         self.launcher.close()

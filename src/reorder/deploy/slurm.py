@@ -23,6 +23,7 @@ from reorder.deploy.launcher import Launcher
 from reorder.errors import ClusterError
 from reorder.transport.address import format_address, parse_address
 from reorder.transport.credentials import (
+    CheckpointSettings,
     ConnectionInfo,
     Credentials,
     read_connection_file,
@@ -86,7 +87,11 @@ def read_topology_label(environment: Mapping[str, str]) -> str:
 
 @contextmanager
 def join_rendezvous(
-    task: SlurmTask, launcher: Launcher, connection_file: Path, advertised_host: str
+    task: SlurmTask,
+    launcher: Launcher,
+    connection_file: Path,
+    advertised_host: str,
+    checkpoint: CheckpointSettings | None = None,
 ) -> Iterator[tuple[ConnectionInfo, Path]]:
     """Reserve the ports of this host's coordinators, and yield the connection and the path of its file.
 
@@ -104,7 +109,7 @@ def join_rendezvous(
     with ExitStack() as stack:
         path = step_file
         if task.host_index == 0:
-            connection = _create_step_file(step_file)
+            connection = _create_step_file(step_file, checkpoint)
             stack.callback(os.close, lock_directory(directory))
             with suppress(ClusterError):
                 if not _is_cluster_running(connection_file):
@@ -118,11 +123,13 @@ def join_rendezvous(
         yield connection, path
 
 
-def _create_step_file(step_file: Path) -> ConnectionInfo:
+def _create_step_file(step_file: Path, checkpoint: CheckpointSettings | None) -> ConnectionInfo:
     try:
         paths = [step_file.with_name(f"coordinator-{index}") for index in range(MAX_COORDINATOR_COUNT)]
         connection = ConnectionInfo(
-            [_wait_for_file(path).read_text() for path in paths], Credentials.generate()
+            [_wait_for_file(path).read_text() for path in paths],
+            Credentials.generate(),
+            checkpoint=checkpoint,
         )
         write_connection_file(step_file, connection)
     except BaseException:

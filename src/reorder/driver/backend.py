@@ -45,7 +45,8 @@ class Backend(Protocol):
 
 
 class ThreadBackend:
-    def __init__(self, connection: ConnectionInfo, settings: Settings) -> None:
+    def __init__(self, connection: ConnectionInfo, settings: Settings, name_prefix: str = "driver") -> None:
+        self._name_prefix = name_prefix
         self._loop = uvloop.new_event_loop()
         self._loop.set_exception_handler(self._handle_loop_error)
         self._waiters: list[tuple[Callable[[], bool], threading.Lock]] = []
@@ -60,7 +61,7 @@ class ThreadBackend:
         asyncio.run_coroutine_threadsafe(self._start(self._connection, self._settings), self._loop).result()
 
     async def _start(self, connection: ConnectionInfo, settings: Settings) -> None:
-        identity = DriverIdentity(f"driver-{secrets.token_hex(8)}", get_software_versions())
+        identity = DriverIdentity(f"{self._name_prefix}-{secrets.token_hex(8)}", get_software_versions())
         self._endpoint = Endpoint(
             connection.credentials,
             DataMessage | LinkMessage | ConnectionRequest,

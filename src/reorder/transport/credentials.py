@@ -72,6 +72,18 @@ class ScratchDefaults(Struct, frozen=True):
         return "ScratchDefaults(<redacted>)"
 
 
+class CheckpointSettings(Struct, frozen=True):
+    """Where and how often the published names of a cluster are written."""
+
+    url: str
+    interval: float
+    options: dict[str, Any] = {}
+    """They may hold credentials."""
+
+    def __repr__(self) -> str:
+        return "CheckpointSettings(<redacted>)"
+
+
 class ConnectionInfo(Struct):
     """Everything that a process needs to join a cluster."""
 
@@ -79,6 +91,7 @@ class ConnectionInfo(Struct):
     """host:port of each replica."""
     credentials: Credentials
     scratch: ScratchDefaults = ScratchDefaults()
+    checkpoint: CheckpointSettings | None = None
 
     def __post_init__(self) -> None:
         if not self.coordinators or len(set(self.coordinators)) != len(self.coordinators):

@@ -1,14 +1,16 @@
 """Writes named arrays and xarray objects as a checkpoint, and restores them."""
 
 import os
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
+
+import xarray as xr
 
 from reorder.array.core.array import Array
 from reorder.driver.frontend.session import Session, get_session
 from reorder.files.checkpoints.arrays import CheckpointSource
 from reorder.files.checkpoints.catalog import CheckpointRecord, Manifest, describe_checkpoint
-from reorder.files.checkpoints.restoring import open_array, open_checkpoint, release_owned_holds
+from reorder.files.checkpoints.restoring import open_array, open_checkpoint
 from reorder.files.checkpoints.writing import write_arrays
 from reorder.files.object_store.block_store import open_block_store
 from reorder.files.zarr_transaction import check_writable
@@ -45,7 +47,15 @@ def write_checkpoint(
     for key, array in encoder.arrays.items():
         if isinstance(array, Array) and array.session is not session:
             raise ValueError(f"{key!r} belongs to another client")
-    return write_arrays(session, store, documents, encoder.arrays, is_incremental)
+    checkpoint = write_arrays(session, store, documents, encoder.arrays, is_incremental)
+    record_latest_checkpoint(session, store, checkpoint)
+    return checkpoint
+
+
+def record_latest_checkpoint(session: Session, store: BlockStore, checkpoint: CheckpointRecord) -> None:
+    """Let the dashboard and the errors of a loss name it."""
+    time = checkpoint.time.astimezone().strftime("%Y-%m-%d %H:%M:%S")
+    session.waiter.latest_checkpoint = f"number {checkpoint.number} of {time} at {store.url}"
 
 
 def _decode_values(session: Session, store: BlockStore, manifest: Manifest) -> dict[str, Any]:
@@ -73,12 +83,22 @@ def restore(
     return _decode_values(session, store, open_checkpoint(session, store, number, None))
 
 
-def publish_checkpoint(session: Session, store: BlockStore, owner: str) -> CheckpointRecord:
-    """Publish each name of the latest checkpoint as a reference to it, without reading a distributed array.
+def publish_checkpoint(
+    session: Session,
+    store: BlockStore,
+    owner: str,
+    number: int | None = None,
+    is_selected: Callable[[str], bool] = lambda name: True,
+) -> CheckpointRecord:
+    """Publish the arrays and xarray objects of a checkpoint as references, and read no distributed array.
 
-    The checkpoint is held for owner, whose holds of other checkpoints end.
+    The checkpoint is held for owner.
     """
-    manifest = open_checkpoint(session, store, None, owner)
-    publish_references(session, _decode_values(session, store, manifest))
-    release_owned_holds(store, owner, manifest.number)
+    manifest = open_checkpoint(session, store, number, owner)
+    values = {
+        name: value
+        for name, value in _decode_values(session, store, manifest).items()
+        if is_selected(name) and isinstance(value, Array | xr.DataArray | xr.Dataset | xr.DataTree)
+    }
+    publish_references(session, values)
     return describe_checkpoint(manifest)

@@ -287,6 +287,12 @@ function renderEvents(summary) {
   return renderCard("events", "Node losses and joins", "", content);
 }
 
+function renderCheckpoint(summary) {
+  if (!summary.checkpoint && !summary.checkpoint_error) return null;
+  const error = summary.checkpoint_error && createElement(".item.error", summary.checkpoint_error);
+  return renderCard("checkpoint", "Latest checkpoint", "", error, createElement(".item", summary.checkpoint || "none"));
+}
+
 function renderJobs(summary) {
   if (!summary.jobs.count && !summary.jobs.scheduler_error) return null;
   const table = renderTable(summary.jobs.rows, [
@@ -311,7 +317,7 @@ function drawPage(summary, mode) {
       renderVariables(summary),
       renderNodes(summary),
       renderFaults(summary),
-      createElement(".stack", renderEvents(summary), renderJobs(summary)),
+      createElement(".stack", renderEvents(summary), renderCheckpoint(summary), renderJobs(summary)),
     ),
     renderLines(summary),
   );

@@ -12,6 +12,7 @@ from reorder.driver.channel import Channel
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.entry import EntryState
 from reorder.driver.frontend.session import Session
+from reorder.driver.frontend.waiting import Waiter
 from reorder.errors import SHUTDOWN_MESSAGE, ClusterError
 from reorder.notebook.progress_counts import measure_progress
 from reorder.protocol.cluster import View
@@ -70,7 +71,8 @@ def wait_for_batch_nodes(
 class JobMonitor:
     """Replaces a client's recovery_timeout where the jobs show whether a recovery can come."""
 
-    def __init__(self, address: str, connection: ConnectionInfo, channel: Channel) -> None:
+    def __init__(self, address: str, connection: ConnectionInfo, channel: Channel, waiter: Waiter) -> None:
+        self._waiter = waiter
         self._address = address
         self._channel = channel
         self._printed_notice = ""
@@ -91,7 +93,10 @@ class JobMonitor:
                 message = (
                     f"the coordinators have exited, as at the end of a batch job (job_ids=[{id_list}]): "
                 )
-                channel.stop(ClusterError(message + SHUTDOWN_MESSAGE))
+                message += SHUTDOWN_MESSAGE
+                if self._waiter.latest_checkpoint:
+                    message += f". The latest checkpoint is {self._waiter.latest_checkpoint}"
+                channel.stop(ClusterError(message))
         elif view and len(view.members) < view.replica_count and (table := read_job_table(self._address)):
             self._handle_shortage(view, table)
         elif job_ids := set(_list_job_ids(view)):
@@ -128,15 +133,21 @@ class JobMonitor:
             )
 
 
+def has_job_storage(session: Session) -> bool:
+    """Return whether the disks of the members end with their batch jobs."""
+    view = session.channel.view
+    return bool(view and _list_job_ids(view) and not any(item.has_data_directory for item in view.members))
+
+
 def check_durable_storage(session: Session) -> None:
     """If the disks of the members end with their batch jobs, only commit, and raise ClusterError."""
     view = session.channel.view
-    if view and _list_job_ids(view) and not any(member.has_data_directory for member in view.members):
+    if has_job_storage(session):
         session.sync()
         raise ClusterError(
             "sync(durable=True) cannot make arrays durable, because the nodes' directories are removed when "
-            f"their batch jobs end (job_id={_list_job_ids(view)[0]}). The arrays are committed; write those "
-            "that must outlast the jobs to shared storage, for example with to_zarr"
+            f"their batch jobs end (job_id={_list_job_ids(view)[0]}). The arrays are committed; give the "
+            "cluster checkpoint=url, or write those that must outlast the jobs with client.checkpoint"
         )
 
 

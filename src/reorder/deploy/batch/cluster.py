@@ -25,6 +25,12 @@ from reorder.deploy.batch.controller_handle import ControllerHandle
 from reorder.deploy.batch.job_script import JobTemplate
 from reorder.deploy.batch.schedulers import JobRequest, PBSScheduler, Scheduler, SlurmScheduler
 from reorder.deploy.batch.state import LIVE_PHASES, Job, JobTable, Phase, format_duration, read_job_table
+from reorder.deploy.checkpointing import (
+    DEFAULT_INTERVAL,
+    StandbyWriter,
+    make_checkpoint_settings,
+    record_checkpoint_settings,
+)
 from reorder.deploy.directories import CONNECTION_FILE_NAME, create_private_directory
 from reorder.deploy.local import list_inherited_modules
 from reorder.deploy.resources import check_count, parse_size
@@ -74,6 +80,9 @@ class BatchCluster:
         failure_timeout: Seconds of silence after which a node is evicted.
         scratch: The default of its clients: a shared directory or a URL, for data that does not fit.
         scratch_options: The storage_options of that URL. The connection file holds them.
+        checkpoint: A shared directory or a URL. The published names are resumed from it, and written to it.
+        checkpoint_interval: Seconds between those checkpoints, while the names change.
+        checkpoint_options: The storage_options of that URL. The connection file holds them.
     """
 
     def __init__(
@@ -105,8 +114,12 @@ class BatchCluster:
         failure_timeout: float = _DEFAULT_SETTINGS.failure_timeout,
         scratch: str | os.PathLike[str] | None = None,
         scratch_options: Mapping[str, Any] | None = None,
+        checkpoint: str | os.PathLike[str] | None = None,
+        checkpoint_interval: float = DEFAULT_INTERVAL,
+        checkpoint_options: Mapping[str, Any] | None = None,
     ) -> None:
         scratch_defaults = make_scratch_defaults(scratch, scratch_options)
+        checkpoint_settings = make_checkpoint_settings(checkpoint, checkpoint_interval, checkpoint_options)
         cores, memory_bytes = check_count(cores, "cores"), parse_size(memory, "memory")
         if check_count(processes, "processes") > cores:
             raise ValueError(f"processes={processes} exceeds cores={cores}, which is the total of one job")
@@ -127,6 +140,7 @@ class BatchCluster:
         self.log_directory = _expand_path(log_directory or self._directory)
         self._coordinators: list[str] = []
         self._close_lock = threading.Lock()
+        self._standby_writer: StandbyWriter | None = None
         try:
             self._template = JobTemplate(
                 scheduler,
@@ -159,6 +173,8 @@ class BatchCluster:
             self.connection = read_connection_file(Path(self.address))
             self._coordinators = self.connection.coordinators
             record_scratch_defaults(self.address, self.connection, scratch_defaults, os.getpid())
+            record_checkpoint_settings(self.address, self.connection, checkpoint_settings)
+            self._standby_writer = StandbyWriter(self.address, self.connection)
             if n_workers:
                 self.scale(n_workers)
         except BaseException:
@@ -245,9 +261,11 @@ class BatchCluster:
         return get_status(self.connection, timeout)
 
     def close(self) -> None:
-        """Cancel every job and stop the coordinators. The arrays are lost, also the published ones."""
+        """Cancel every job and stop the coordinators. Only what a checkpoint holds remains."""
         if os.getpid() != self._controller.owner_pid:
             return
+        if self._standby_writer is not None:
+            self._standby_writer.close()
         notify_shutdown(self._coordinators)
         with self._close_lock:
             self._controller.close()

@@ -173,6 +173,7 @@ class JobController:
             count = self._adaptive_policy.choose_job_count(table, self._status, self._start_delay, now)
             table.target_job_count = count
         bytes_per_job = policy.count_stored_bytes(self._status) / max(1, table.target_job_count)
+        table.bytes_per_job = bytes_per_job
         for job in policy.select_expiring_jobs(table, bytes_per_job, self._start_delay, now):
             job.is_expiring = True
         if now >= self._next_submission_time:
@@ -389,9 +390,12 @@ class JobController:
     def _handle_last_jobs(self, jobs: list[Job], now: float) -> None:
         """The arrays end with jobs, unless a replacement joins. This is the last time to write them out."""
         table = self._table
+        for job in jobs:
+            job.is_undrainable = True
         self._warn_once(
             f"The wall time of job_ids=[{', '.join(job.job_id for job in jobs)}] is near, and no job can "
-            "take their arrays yet. Write the results that you need to files.",
+            "take their arrays yet. Write the results that you need to files, or with checkpoint=url, "
+            "publish them.",
             f" Time left: {jobs[0].get_remaining_seconds(now):.0f} s. {table.describe_absent_jobs()}",
         )
 

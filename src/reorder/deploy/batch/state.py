@@ -51,6 +51,8 @@ class Job(Struct):
     """The scheduler is ending the job, which can take minutes."""
     is_released: bool = False
     """The controller has ended the job on purpose."""
+    is_undrainable: bool = False
+    """Its wall time is near, and the other jobs cannot take its data."""
     log_tail: str = ""
     """Of a job that has failed."""
 
@@ -70,6 +72,7 @@ class JobTable(Struct):
     """The status has it only from the first epoch."""
     scheduler_error: str = ""
     """Of the last command, if it has failed."""
+    bytes_per_job: float = 0.0
 
     def select_jobs(self, *phases: Phase) -> list[Job]:
         return [job for job in self.jobs if job.phase in phases]

@@ -97,6 +97,8 @@ class Session(FrontEnd):
         self._create_arrays = create_arrays
         self.max_gather_bytes = self.settings.max_gather_bytes
         self.scratch = ScratchSpace(self)
+        self.checkpoint_error = ""
+        """Of the last automatic checkpoint, if it has failed."""
         self._bytes_gathered = 0
         self._reported_values = self.channel.get_committed_values()
         """The committed arrays when the program last learned that the snapshot is behind, or attached."""

@@ -1,7 +1,8 @@
 """The waits of the user's thread. Each is a sync point: it raises a pending error instead of returning."""
 
 import copy
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Protocol
 
 from reorder.driver.channel import WAIT_SLICE_SECONDS
@@ -12,7 +13,7 @@ from reorder.driver.frontend.faults import FaultHistory
 from reorder.driver.frontend.lost_blocks import explain_loss
 from reorder.driver.frontend.rollback import roll_back
 from reorder.driver.frontend.submission import LaunchQueue
-from reorder.errors import ClusterError, LaunchCancelledError
+from reorder.errors import ClusterError, DataLostError, LaunchCancelledError, NodeLostError
 from reorder.primitives.exceptions import break_reference_cycles
 from reorder.protocol.messages import TaskFault
 
@@ -34,6 +35,24 @@ class Waiter:
         self.check_cluster: Callable[[], None] = lambda: None
         """Called several times a second during a long wait, which it can end through the channel."""
         self.delivery = ErrorDelivery()
+        self.latest_checkpoint = ""
+        """Describes the checkpoint that this client last wrote or resumed, if any."""
+
+    @contextmanager
+    def isolate_errors(self, history: FaultHistory) -> Iterator[None]:
+        """Surround launches that are not the program's, so that it sees neither their faults nor progress."""
+        registers = self._queue.registers
+        state = self._history, self.delivery, self.observer, registers.retention
+        try:
+            self._history, self.delivery, self.observer = history, ErrorDelivery(), None
+            yield
+        finally:
+            self._history, self.delivery, self.observer, registers.retention = state
+
+    def _note_checkpoint(self, error: BaseException) -> BaseException:
+        if self.latest_checkpoint and isinstance(error, DataLostError | NodeLostError):
+            error.add_note(f"The latest checkpoint is {self.latest_checkpoint}.")
+        return error
 
     def wait_until(self, predicate: Callable[[], bool], failing_entry: Entry | None = None) -> None:
         """Block until predicate holds after all commands so far. The I/O thread evaluates it.
@@ -67,7 +86,9 @@ class Waiter:
             if failing_entry and failure.entry is failing_entry and isinstance(failure.cause, TaskFault):
                 return
             try:
-                raise break_reference_cycles(roll_back(self._queue, self._history, self.delivery, failure))
+                raise self._note_checkpoint(
+                    break_reference_cycles(roll_back(self._queue, self._history, self.delivery, failure))
+                )
             except BaseException as error:
                 if error is self.delivery.unraised_error:
                     self.delivery.unraised_error = None
@@ -103,7 +124,7 @@ class Waiter:
             values = (register.get_value() for register in queue.registers.get_registers())
             explain_loss(request.error, channel.view, values)
             # Raising the original would form a reference cycle that keeps the caller's arrays alive.
-            raise copy.copy(request.error)
+            raise self._note_checkpoint(copy.copy(request.error))
 
     def wait_for_cancellation(self) -> None:
         """Cancel the unfinished launches. If this raises, the cancellation has no later effect."""

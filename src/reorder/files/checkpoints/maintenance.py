@@ -92,10 +92,16 @@ def _create_fence(store: BlockStore, catalog: Catalog, kept_numbers: list[int]) 
     return create_manifest(store, fence)
 
 
-def prune_checkpoints(store: BlockStore, keep: int, released_numbers: Collection[int] = ()) -> PruneResult:
+def prune_checkpoints(
+    store: BlockStore,
+    keep: int,
+    released_numbers: Collection[int] = (),
+    candidate_numbers: Collection[int] | None = None,
+) -> PruneResult:
     """Delete all checkpoints except the latest keep and the held ones, and the objects of unfinished writes.
 
-    The holds of released_numbers end first. A write that is in progress starts again.
+    The holds of released_numbers end first. A write that is in progress starts again. With
+    candidate_numbers, every other checkpoint is kept too.
     """
     if keep < 1:
         raise ValueError(f"keep={keep!r} must be at least 1")
@@ -106,6 +112,8 @@ def prune_checkpoints(store: BlockStore, keep: int, released_numbers: Collection
         numbers = (catalog := read_catalog(store)).checkpoint_numbers
         held_numbers = sorted(set(numbers[:-keep]) & set(list_holds(store).values()))
         kept_numbers = held_numbers + numbers[-keep:]
+        if candidate_numbers is not None:
+            kept_numbers = [item for item in numbers if item in kept_numbers or item not in candidate_numbers]
         try:
             needed_ids = _collect_needed_ids(store, kept_numbers)
         except CorruptSourceError as error:

@@ -1,0 +1,70 @@
+"""The cluster's side of checkpoint=url: its settings, and the process that replaces a client."""
+
+import os
+import subprocess
+import sys
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from math import inf
+from typing import Any
+
+from reorder.files.object_store.block_store import open_block_store
+from reorder.transport.credentials import CheckpointSettings, ConnectionInfo, write_connection_file
+
+DEFAULT_INTERVAL = 600.0
+STANDBY_DRIVER_PREFIX = "checkpoint-standby"
+
+final_writers: dict[str, Callable[[], None]] = {}
+"""By the certificate of a cluster, writes the pending checkpoint of this process's client."""
+
+
+def make_checkpoint_settings(
+    url: str | os.PathLike[str] | None, interval: float, options: Mapping[str, Any] | None
+) -> CheckpointSettings | None:
+    """Check the arguments of a cluster. A client may have another working directory."""
+    if isinstance(interval, bool) or not isinstance(interval, int | float) or not 0 <= interval < inf:
+        raise ValueError(f"checkpoint_interval={interval!r} must be a non-negative number of seconds")
+    if url is None:
+        return None
+    store = open_block_store(url, options)
+    return CheckpointSettings(os.fspath(url) if store.is_remote else store.url, interval, dict(options or {}))
+
+
+def record_checkpoint_settings(
+    address: str, connection: ConnectionInfo, settings: CheckpointSettings | None
+) -> None:
+    if settings != connection.checkpoint:
+        connection.checkpoint = settings
+        write_connection_file(address, connection)
+
+
+class StandbyWriter:
+    """Runs cli.checkpoint_standby beside a cluster that has checkpoint settings, and otherwise nothing."""
+
+    def __init__(self, address: str | os.PathLike[str], connection: ConnectionInfo) -> None:
+        self._certificate, self._owner_pid = connection.credentials.certificate, os.getpid()
+        self._process: subprocess.Popen[bytes] | None = None
+        if connection.checkpoint is not None:
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-m", "reorder.cli.checkpoint_standby", str(os.getpid()), address],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.DEVNULL,
+                start_new_session=True,
+            )
+
+    def close(self) -> None:
+        """Call this before the servers stop. Changed names are written first, if the cluster can do that."""
+        if self._process is None or os.getpid() != self._owner_pid:
+            return
+        process, self._process = self._process, None
+        try:
+            if (write_checkpoint := final_writers.get(self._certificate)) is not None:
+                write_checkpoint()
+            else:
+                process.communicate(b"close")
+        finally:
+            process.kill()
+            process.wait()
+            with suppress(OSError):
+                assert process.stdin is not None
+                process.stdin.close()

@@ -1,0 +1,189 @@
+"""Clusters with checkpoint=url."""
+
+import subprocess
+import sys
+import time
+from contextlib import contextmanager
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import reorder as ro
+from reorder.deploy.checkpointing import STANDBY_DRIVER_PREFIX
+from reorder.files.checkpoints.catalog import read_catalog, read_manifest
+from reorder.files.object_store.block_store import open_block_store
+from reorder.xarray import automatic_checkpoints
+from tests.support import wait_until
+
+pytestmark = pytest.mark.long
+
+
+def start_cluster(url, nodes=2, interval=3600, **options):
+    return ro.LocalCluster(
+        nodes, "256MiB", executors_per_node=1, checkpoint=url, checkpoint_interval=interval, **options
+    )
+
+
+@contextmanager
+def connect_to_new_cluster(url, **options):
+    with start_cluster(url, **options) as cluster, ro.connect(cluster) as client:
+        yield client
+
+
+def list_numbers(url):
+    return read_catalog(open_block_store(url)).checkpoint_numbers
+
+
+def list_latest_names(url):
+    numbers = list_numbers(url)
+    return sorted(read_manifest(open_block_store(url), numbers[-1]).values) if numbers else None
+
+
+def test_next_cluster_resumes_the_published_names(tmp_path):
+    with connect_to_new_cluster(tmp_path, nodes=3) as client:
+        client.publish("x", ro.arange(1000, chunks=100))
+        assert list_latest_names(tmp_path) == ["x"]
+        client.publish("tas", xr.DataArray(ro.ones(6, chunks=2), dims="time", attrs={"units": "K"}))
+        client.publish("old", ro.zeros(3))
+        assert list_latest_names(tmp_path) == ["x"]  # The interval has not passed.
+    numbers = list_numbers(tmp_path)
+    with start_cluster(tmp_path) as cluster:
+        with ro.connect(cluster) as client:
+            assert client.get_published_names() == ["old", "tas", "x"]
+            assert client.get_stats()["bytes_read"] == 0
+            assert client.get_published("tas").attrs == {"units": "K"}
+            np.testing.assert_array_equal(client.get_published("x"), np.arange(1000))
+        with ro.connect(cluster) as client:
+            pass
+        assert list_numbers(tmp_path) == numbers
+        with ro.connect(cluster) as client:
+            for name in client.get_published_names():
+                client.unpublish(name)
+        with ro.connect(cluster) as client:
+            assert client.get_published_names() == []
+    assert list_latest_names(tmp_path) == []
+
+
+def test_pruning_keeps_explicit_and_resumed_checkpoints(tmp_path, monkeypatch):
+    monkeypatch.setattr(automatic_checkpoints, "MAX_TIME_FRACTION", float("inf"))
+    with connect_to_new_cluster(tmp_path) as client:
+        explicit_number = client.checkpoint(tmp_path, {"step": 3}).number
+        client.publish("x", ro.full(100, -1))
+    for _ in range(2):
+        with connect_to_new_cluster(tmp_path, interval=0) as client:
+            resumed = client.get_published("x")
+            expected = np.asarray(resumed)
+            for step in range(5):
+                client.publish("x", ro.full(100, step))
+            assert len(list_numbers(tmp_path)) == 4
+            np.testing.assert_array_equal(resumed + 0, expected)
+            assert ro.restore(tmp_path, explicit_number) == {"step": 3}
+
+
+def test_failure_is_logged_and_is_no_fault_of_the_program(tmp_path, caplog, monkeypatch):
+    monkeypatch.setattr(automatic_checkpoints, "RETRY_SECONDS", 0.1)
+    with connect_to_new_cluster(tmp_path, interval=0) as client:
+        (tmp_path / "objects").write_text("not a directory")
+        x = ro.arange(100, chunks=10)
+        client.publish("x", x)
+        assert f"The checkpoint at {tmp_path} has failed" in caplog.text
+        assert int(x.sum()) == 4950
+        assert client.get_faults() == []
+        (tmp_path / "objects").unlink()
+        wait_until(lambda: list_latest_names(tmp_path) == ["x"])
+
+
+def test_deadline_cancels_the_launch_that_delays_the_checkpoint(tmp_path, monkeypatch):
+    url, marker = tmp_path / "store", tmp_path / "started"
+
+    def sleep_in_task(tile):
+        marker.touch()
+        time.sleep(600)
+        return tile
+
+    def find_deadline(*_):
+        return time.time() + (5 if marker.exists() else 1e6)
+
+    monkeypatch.setattr(automatic_checkpoints, "find_deadline", find_deadline)
+    with connect_to_new_cluster(url) as client:
+        client.publish("first", x := ro.arange(4, chunks=2))
+        client.publish("second", x + 1)
+        with pytest.raises(ro.ClusterError, match="wall time is near"):
+            ro.map_blocks(sleep_in_task, x, dtype=x.dtype).persist()
+        wait_until(lambda: list_latest_names(url) == ["first", "second"])
+        assert int(x.sum()) == 6
+
+
+def test_periodic_checkpoint_leaves_a_deferred_error_to_the_program(tmp_path):
+    def raise_error(tile):
+        raise KeyError("bad tile")
+
+    with connect_to_new_cluster(tmp_path) as client:
+        client.publish("first", x := ro.arange(4, chunks=2))
+        client.publish("second", x + 1)
+        with pytest.raises(KeyError, match="bad tile"), ro.deferred():
+            y = ro.map_blocks(raise_error, x, dtype=x.dtype)
+            client._checkpointer._due_time = 0
+            client._checkpointer._attempt_write()
+            float(y.sum())
+        wait_until(lambda: list_latest_names(tmp_path) == ["first", "second"])
+        assert len(client.get_faults()) == 1
+
+
+def test_standby_writes_for_a_killed_client(tmp_path):
+    program = (
+        "import os, sys, reorder as ro; client = ro.connect(sys.argv[1]); x = ro.arange(9) * 2\n"
+        "client.publish('first', x); client.publish('second', x + 1); os._exit(0)"
+    )
+    with start_cluster(tmp_path) as cluster:
+        subprocess.run([sys.executable, "-c", program, cluster.address], check=True)
+        wait_until(lambda: list_latest_names(tmp_path) == ["first", "second"], timeout=60)
+        with ro.connect(cluster) as client:
+            assert 72 in [int(array.sum()) for array in client.recover_arrays().values()]
+
+
+def test_client_waits_for_the_standby(tmp_path, caplog):
+    program = (
+        "import sys; from reorder.cli.checkpoint_standby import _StandbyClient, Settings\n"
+        "client = _StandbyClient(sys.argv[1], Settings()); print(flush=True); sys.stdin.read()"
+    )
+    with start_cluster(tmp_path) as cluster:
+        command = [sys.executable, "-c", program, cluster.address]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+            process.stdout.readline()
+            assert cluster.get_status().driver.startswith(STANDBY_DRIVER_PREFIX)
+            caplog.handler.addFilter(lambda record: process.stdin.close() or True)
+            with ro.connect(cluster):
+                assert "Waiting for the cluster to finish a checkpoint" in caplog.text
+            caplog.handler.filters.clear()
+
+
+def test_loss_names_the_latest_checkpoint_and_does_not_supersede_it(tmp_path):
+    with start_cluster(tmp_path, nodes=3, replicas=1) as cluster, ro.connect(cluster) as client:
+        x = ro.random.default_rng(0).random(3 << 20, chunks=1 << 18).persist()
+        client.publish("x", x)
+        cluster.kill_node(0)
+        with pytest.raises(ro.DataLostError, match=f"latest checkpoint is number 1 of .* at {tmp_path}"):
+            float(x.sum())
+        client.write_report(tmp_path / "report.html")
+        assert "number 1 of" in (tmp_path / "report.html").read_text()
+    assert list_latest_names(tmp_path) == ["x"]
+
+
+def test_unchanged_names_survive_the_loss_of_half_of_the_hosts(tmp_path):
+    with start_cluster(tmp_path, nodes=4, hosts=4) as cluster, ro.connect(cluster) as client:
+        x = ro.random.default_rng(0).random(4 << 20, chunks=1 << 17).persist()
+        expected = float(x.sum())
+        client.publish("unchanged", xr.DataArray(x, dims="time"))
+        client.publish("changed", x)
+        client.checkpoint(tmp_path)
+        client.publish("changed", (x + 1).persist())
+        view = client.session.channel.view
+        cluster.launcher.kill_servers([view.members[index].node_id for index in view.shards[0].holders])
+        wait_until(lambda: len(client.session.channel.view.members) == 2)
+        assert float(client.get_published("unchanged").sum()) == pytest.approx(expected)
+        with pytest.raises(ro.DataLostError):
+            float(client.get_published("changed").sum())
+        client.unpublish("changed")
+    assert list_latest_names(tmp_path) == ["unchanged"]
