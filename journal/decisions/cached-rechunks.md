@@ -53,11 +53,58 @@ that input, so the error costs one read.
 - The xarray version left its station series as an expression, which would have read the archive again. They are now stored at
   once, and the rolling mean is computed for each point instead of each tile. Planning passes for 1,000 separate points took
   1.1 s in the client, so they are separated after that planning.
+- At limits of 5 times the archive, the stencil's cells grew to 4 by 4 tiles for its halo, which left the filters six tasks.
+  Cells over a cached rechunk no longer grow.
+- After the loss of a node the shards are uneven. A plan with two copies in a capacity of 2.02 was dropped, and nothing was
+  cached again. A result that leaves under a tenth of the cache now replaces its input.
 
+## Results
+
+All runs were verified, on a shared machine with a load of 35 to 65 on 32 cores. The counts are exact, and the times are single runs.
+
+The main job on 1 GB in tiles of 16 MB, on two nodes of two executors, without disks:
+
+| Memory, as a multiple of the data | 8 | 5 | 3 | 2.5 | 2 | 1.5 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Copies that the cache holds | 5.4 | 3.4 | 2.0 | 1.7 | 1.3 | 1.0 |
+| Reads, array version | 1.0 | 1.0 | 1.0 | 1.0 | 1.0 | 8.5 |
+| Reads, xarray version | 1.0 | 1.0 | 1.0 | 1.0 | 1.0 | 5.0 |
+| Runs of each filter per tile, array version | 1 | 1 | 1 | 2 | 3 | 3 |
+| Array version, s | 10.8 | 11.0 | 10.4 | 25.8 | 22.7 | 35.2 |
+| xarray version, s | 13.0 | 10.8 | 13.3 | 20.2 | 20.3 | 20.9 |
+
+Another run of the array version at 8 took 35 s, 20 s of them in its writer, with the same counts. With 6 rows of tiles, the halo
+of the stencil keeps too many blocks to replace its input at 2.5 and below.
+
+`python -m benchmarks.beyond_memory --cores 6` (4.15 GB, tiles of 64 MB, two hosts) decodes the archive once at 5 and at 3.
+
+| Memory | Array version, s | xarray version, s | Dask, tasks, s | Dask, P2P |
+| --- | --- | --- | --- | --- |
+| 3 | 17.8 | 37.1 | Stopped after 80 | Stopped after 80 |
+| 5, before the fix of the stencil's cells | 39.6 | 26.5 | 21.2 | `MaxSpillExceeded` |
+| 5, at a load of 65 | 55.4 | 39.2 | 50.0 | Not run |
+
+S1's limit on reads is met. Its speed, 1.5 times Dask's, is not shown at 5, and needs an idle machine. Dask wrote uncompressed output.
+
+| Analysis of a rechunk of 1 GB, at memory 5 and 3 | Reads in 0.4 | Reads now |
+| --- | --- | --- |
+| Monthly anomalies, then two reductions | 3.0 | 1.0 |
+| A quantile along time, then a count of exceedances | 2.0 | 1.0 |
+| A rolling mean, then two reductions | 2.2 | 1.0 |
+| Three functions, each followed by a reduction | 1.0 | 1.0 |
+
+Their times, 2 to 4 s, changed by less than the noise: this archive is uncompressed and in the page cache.
+
+With one of five nodes killed at memory 4, against 10.2 s undisturbed:
+
+| Killed during | Rechunk | Stencil | Filters | Writer |
+| --- | --- | --- | --- | --- |
+| Time, s | 12.0 | 16.4 | 20.6 | 19.4 |
+| Reads | 1.5 | 4.0 | 3.0 | 2.0 |
 
 ## Left
 
-- A new epoch empties the cache. Each block of a rechunk needs the whole archive, so keeping the others would save the
+- A new epoch empties the cache, so a loss can double the job's time. Each block of a rechunk needs the whole archive, so keeping the others would save the
   shuffle and the functions of the other tiles, but no read.
 - A function that fails while it replaces its input costs one more read.
 - A rechunk of which less than one copy fits is not cached in part. It needs scratch.
