@@ -2,6 +2,25 @@
 
 `benchmarks.beyond_memory --cores 4 --scratch DIR`: 4.15 GB in ERA5's layout, 72 tiles of 64 MB, two hosts without disks.
 
+## Beside Dask
+
+Single verified runs on a machine with a load of 70 on 32 cores, so compare CPU time. Scratch, and Dask's spill
+directory, were in `/dev/shm`. Reads and writes are multiples of the data.
+
+| Memory | System | Seconds | CPU-s/GB | Read | Written |
+| --- | --- | --- | --- | --- | --- |
+| 0.5 | Arrays | 74 | 34.9 | 9.7 | 3.8 |
+| 0.5 | Dask, P2P, compressed output | 117 | 54.8 | 12.8 | 17.9 |
+| 0.25 | Arrays | 79 | 32.7 | 9.4 | 3.8 |
+
+The archive is decoded once. The targets of twice Dask's speed and of 10 times the data are missed, with 1.6 and 13.5.
+Each of the steps reads its input once, and the regression and the global mean twice, so fewer bytes need fused
+reductions. In an earlier profile a fifth of the CPU time zeroed pages, because executors trim their heap after each task.
+
+With scratch on a disk that writes 450 MB/s, before the last two changes below, the job took 90 s and Dask 62 s: only
+`reorder` syncs. With scratch, archive and output on MinIO, 1 GB in tiles of 16 MB took 129 s and 191 CPU-s/GB. That path
+is correct, and has not been profiled. The xarray version at 0.25 read 7.7 and wrote 3.8 times the data, in an unverified run.
+
 ## Reads and writes
 
 In multiples of the data, for the array version with memory of 0.5. Without scratch, an earlier benchmark read 56 times.
