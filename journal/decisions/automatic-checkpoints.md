@@ -28,6 +28,12 @@ were all unpublished for a fresh one. A wrong inequality costs one incremental c
 A marker object, and no manifest field, says which checkpoints are automatic. The format stays at version 1, and a crash before the marker
 leaves a checkpoint that is kept.
 
+## After a loss
+
+A name whose digest equals the recorded one is published again as a reference to the checkpoint. The values are equal, so the trigger may be a
+guess: a shard without any former holder, or a `DataLostError`. Arrays that the program holds are not restored, which would need a map from
+versions to checkpoint entries.
+
 ## Measurements
 
 Slurm 22.05 with four `slurmd` daemons on one machine at a load average of 40 to 80, and a Jupyter kernel. One run each.
@@ -38,4 +44,5 @@ Slurm 22.05 with four `slurmd` daemons on one machine at a load average of 40 to
 | The next cell after Slurm's `TIMEOUT` | Raises after 0.4 s, and names the checkpoint |
 | Resuming on 3 nodes | `connect` takes 2.4 s, including the start of the cluster, and reads 0 bytes. The value is the last published one |
 | `scancel --signal=KILL`, with `checkpoint_interval=5` | 8.8 s of results are lost, which is more than the interval. The previous write had taken about 3 s, and the limit of 10% had postponed the next |
+| `LocalCluster(3)` with `checkpoint_interval=0`, publishing 32 MiB in each of 321 steps | 13 checkpoints take 8.9% of the time |
 | `SlurmCluster`: four jobs expire while the partition is down; three resume | No value is lost whose `publish` had returned (`tests/integration/test_hpc_guide.py`) |

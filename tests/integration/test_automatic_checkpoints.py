@@ -187,3 +187,15 @@ def test_unchanged_names_survive_the_loss_of_half_of_the_hosts(tmp_path):
             float(client.get_published("changed").sum())
         client.unpublish("changed")
     assert list_latest_names(tmp_path) == ["unchanged"]
+
+
+def test_name_is_resumed_after_a_crash_of_a_cluster_with_a_data_directory(tmp_path):
+    with start_cluster(tmp_path / "store", data_directory=tmp_path / "data") as cluster:
+        with ro.connect(cluster) as client:
+            client.publish("x", x := ro.random.default_rng(0).random(1000, chunks=100).persist())
+            expected = np.asarray(x)
+        cluster.restart()
+        with ro.connect(cluster) as client:
+            with pytest.raises(ro.DataLostError, match="latest checkpoint is number 1 "):
+                np.asarray(client.get_published("x"))
+            np.testing.assert_array_equal(client.get_published("x"), expected)

@@ -380,3 +380,21 @@ def test_invalid_option_is_rejected(start_cluster, tmp_path, options, message):
     with pytest.raises((TypeError, ValueError), match=message):
         start_cluster(**options)
     assert not list(tmp_path.glob(".reorder/*"))
+
+
+@pytest.mark.long
+def test_durable_sync_with_a_checkpoint_outlasts_the_jobs(start_cluster, scheduler, tmp_path):
+    cluster = start_cluster(ro.PBSCluster, n_workers=2, checkpoint=tmp_path / "store")
+    with ro.connect(cluster) as client:
+        array = make_array().persist()
+        client.publish("first", array)
+        client.publish("second", array)
+        client.sync(durable=True)
+        scheduler.end_jobs(scheduler.get_jobs(), signal_number=signal.SIGKILL)
+        wait_until(lambda: all(job.phase.value == "ended" for job in cluster.get_jobs()))
+        cluster.scale(2)
+        cluster.wait_for_nodes()
+        wait_until(lambda: client.get_stats()["node_count"] == 2)
+        check_array(client.get_published("second"))
+        (restored,) = ro.restore(tmp_path / "store/durable").values()
+        check_array(restored)

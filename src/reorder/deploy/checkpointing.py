@@ -8,6 +8,7 @@ from contextlib import suppress
 from math import inf
 from typing import Any
 
+from reorder.deploy.slurm import have_coordinators_exited
 from reorder.files.object_store.block_store import open_block_store
 from reorder.transport.credentials import CheckpointSettings, ConnectionInfo, write_connection_file
 
@@ -43,6 +44,7 @@ class StandbyWriter:
 
     def __init__(self, address: str | os.PathLike[str], connection: ConnectionInfo) -> None:
         self._certificate, self._owner_pid = connection.credentials.certificate, os.getpid()
+        self._coordinators = connection.coordinators
         self._process: subprocess.Popen[bytes] | None = None
         if connection.checkpoint is not None:
             self._process = subprocess.Popen(
@@ -60,7 +62,7 @@ class StandbyWriter:
         try:
             if (write_checkpoint := final_writers.get(self._certificate)) is not None:
                 write_checkpoint()
-            else:
+            elif not have_coordinators_exited(self._coordinators):
                 process.communicate(b"close")
         finally:
             process.kill()

@@ -61,7 +61,8 @@ class Checkpointer:
         self._digest_cache: tuple[list[tuple[str, Value]], dict[str, str]] = [], {}
         self._due_time = self._retry_time = -inf
         self._is_writing = self._has_deleted_ended_clusters = False
-        self._restored_epoch = 0
+        self._restored_state = (0, 0)
+        """The epoch of the last lost shard, and the loss_count, that restore_lost_names has handled."""
         self._reported_messages: set[str] = set()
         self._is_closed = threading.Event()
         self._record = self._resume_names(connection)
@@ -102,16 +103,20 @@ class Checkpointer:
         session, view = self._session, self._session.channel.view
         if not view or len(view.members) < view.replica_count:
             return
-        if not any(len(shard.absent_hosts) >= view.replica_count for shard in view.shards):
+        # After a restart from data directories, no host is absent, and only a read reveals a loss.
+        has_lost_shard = any(len(shard.absent_hosts) >= view.replica_count for shard in view.shards)
+        state = (view.epoch if has_lost_shard else self._restored_state[0], session.waiter.loss_count)
+        if state == self._restored_state:
             return
         with session.get_lock():
             record, digests = self._record, self._compute_digests()
             stored_names = {_get_name(key) for key, value in self._list_values() if value.versions}
             names = {name for name in stored_names if digests[name] == record.digests.get(name)}
-            if not names or view.epoch == self._restored_epoch:
+            if not names:
+                self._restored_state = state
                 return
             publish_checkpoint(session, self.store, self._cluster_id, record.number, names.__contains__)
-            digests, self._restored_epoch = self._compute_digests(), view.epoch
+            digests, self._restored_state = self._compute_digests(), state
             self._record = replace(record, digests=record.digests | {name: digests[name] for name in names})
             cluster_records.write_cluster_record(self.store, self._cluster_id, self._record)
 

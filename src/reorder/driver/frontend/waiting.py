@@ -37,6 +37,8 @@ class Waiter:
         self.delivery = ErrorDelivery()
         self.latest_checkpoint = ""
         """Describes the checkpoint that this client last wrote or resumed, if any."""
+        self.loss_count = 0
+        """Of the DataLostErrors that were raised."""
 
     @contextmanager
     def isolate_errors(self, history: FaultHistory) -> Iterator[None]:
@@ -50,6 +52,7 @@ class Waiter:
             self._history, self.delivery, self.observer, registers.retention = state
 
     def _note_checkpoint(self, error: BaseException) -> BaseException:
+        self.loss_count += isinstance(error, DataLostError)
         if self.latest_checkpoint and isinstance(error, DataLostError | NodeLostError):
             error.add_note(f"The latest checkpoint is {self.latest_checkpoint}.")
         return error
