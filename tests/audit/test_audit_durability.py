@@ -200,6 +200,26 @@ def test_replacement_that_does_not_fit_is_reported_and_keeps_the_snapshot(cluste
 
 
 @pytest.mark.long
+def test_result_of_files_alone_is_not_stored_when_a_stored_array_is_dropped(cluster, tmp_path):
+    with ro.connect(cluster) as client:
+        state, temporary = ro.asarray(np.zeros(1 << 17)), upload_ones()
+        client.publish("temporary", temporary)
+        client.sync(durable=True)
+        converted = open_oversized_array(tmp_path / "archive") * 2 - 1
+        small = converted[:40]
+        for index in range(2):
+            state = state + converted[index]
+            client.sync()
+        client.unpublish("temporary")
+        del temporary
+        client.sync()
+        assert client.session.channel.stored_bytes < small.nbytes
+        shutil.rmtree(tmp_path / "archive")
+        cluster.restart()
+        assert np.all(np.asarray(state) == 2)
+
+
+@pytest.mark.long
 def test_oversized_arrays_over_files_do_not_block_other_updates(cluster, tmp_path):
     with ro.connect(cluster) as client:
         state = ro.asarray(np.zeros(1 << 17))

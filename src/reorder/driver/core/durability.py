@@ -11,7 +11,15 @@ from typing import NamedTuple
 from reorder.driver.core.descriptions import PAYLOAD_KEY_PREFIX
 from reorder.driver.launch import PART_SEPARATOR, PUBLISHED_PREFIX, Value
 from reorder.errors import ClusterError, ClusterMemoryError, DataLostError
-from reorder.primitives.expressions import Expression, Source, get_nbytes, is_derived, iterate_leaves
+from reorder.primitives.expressions import (
+    Expression,
+    Source,
+    get_nbytes,
+    get_versions,
+    is_derived,
+    iterate_leaves,
+)
+from reorder.primitives.scratch_arrays import reads_scratch
 from reorder.primitives.scratch_arrays import reads_scratch
 from reorder.protocol.cluster import Catalog
 from reorder.protocol.version import Version
@@ -42,6 +50,10 @@ def _get_name(key: str) -> str:
 
 def _reads_file(value: Value) -> bool:
     return any(type(leaf) is Source for leaf in iterate_leaves(value.expression))
+
+
+def _has_stored_operand(value: Value) -> bool:
+    return bool(get_versions(value.expression)) or reads_scratch(value.expression)
 
 
 def _is_file_result(value: Value) -> bool:
@@ -76,6 +88,8 @@ class Snapshot:
         """On the disk of every holder of this epoch."""
         self._synced_keys: set[str] = set()
         """The arrays that were durable at the last sync, and needed no file."""
+        self._constant_keys: set[str] = set()
+        """Those of _synced_keys that had no blocks."""
         self.record_sync(
             {key.removeprefix(SNAPSHOT_PREFIX): values[key] for key in (*self.keys, *self.superseded)}
         )
@@ -86,9 +100,13 @@ class Snapshot:
 
     def record_sync(self, values: Mapping[str, Value]) -> None:
         self._synced_keys = {key for key, value in values.items() if not _reads_file(value)}
+        self._constant_keys = {key for key in self._synced_keys if not get_versions(values[key].expression)}
 
     def find_blocking_values(self, table: Mapping[str, Value]) -> dict[str, Value]:
-        """Return the results that need a file, if table has lost a synced array: any may have replaced it."""
+        """Return the results that need a file, and may have replaced a synced array that table has lost.
+
+        A result of a stored array has a stored operand. That of a constant, such as zeros, may have none.
+        """
         values = {
             key: value
             for key, value in table.items()
@@ -96,7 +114,11 @@ class Snapshot:
             and self._covers(key)
             and _is_file_result(value)
         }
-        return values if values and not self._synced_keys <= table.keys() - values.keys() else {}
+        if not values or not (lost_keys := self._synced_keys - (table.keys() - values.keys())):
+            return {}
+        if not lost_keys.isdisjoint(self._constant_keys):
+            return values
+        return {key: item for key, item in values.items() if key in lost_keys or _has_stored_operand(item)}
 
     def forget_holders(self) -> None:
         self._confirmed_versions.clear()
