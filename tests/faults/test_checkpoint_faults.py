@@ -102,6 +102,27 @@ def test_kill_before_each_change(client, directory, tmp_path):
         assert len(DirectoryBlockStore(str(copy)).list_objects()) == 6
 
 
+@pytest.mark.parametrize("values", [{"step": 1}, {"values": BASE}], ids=["no objects", "objects"])
+def test_directories_of_a_killed_task_are_synced_before_the_manifest(client, tmp_path, monkeypatch, values):
+    """The task has created the directories, and has died before their fsync."""
+    write_id, synced_inodes, unsynced_paths = bytes(16), set(), []
+    monkeypatch.setattr("reorder.files.checkpoints.writing.make_write_id", lambda _: write_id)
+    (store_directory := tmp_path / "store").mkdir()
+    if "values" in values:
+        (store_directory / "objects" / write_id.hex()).mkdir(parents=True)
+
+    def record_unsynced_paths(*_):
+        paths = [tmp_path, *tmp_path.rglob("*")]
+        unsynced_paths.append([path for path in paths if path.stat().st_ino not in synced_inodes])
+
+    with (
+        call_before_each(os, ["fsync"], lambda descriptor: synced_inodes.add(os.fstat(descriptor).st_ino)),
+        call_before_each(os, ["link"], record_unsynced_paths),
+    ):
+        client.checkpoint(store_directory, values)
+    assert unsynced_paths == [[]]
+
+
 def test_full_store_at_each_write(client, directory, tmp_path):
     outcomes = set()
     for failing_index in itertools.count():

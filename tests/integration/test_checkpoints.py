@@ -2,6 +2,8 @@
 
 import datetime
 import os
+import shutil
+import tarfile
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +17,7 @@ from reorder.cli import main
 from reorder.files.checkpoints import layout
 from reorder.files.object_store.block_store import open_block_store
 from reorder.xarray.checkpoints import publish_checkpoint
+from tests.fixtures import write_checkpoint
 
 VALUES = np.random.default_rng(0).random((400, 64, 96), np.float32)
 
@@ -185,8 +188,8 @@ def test_resumption_on_another_cluster(client, tmp_path):
         (tmp_path / "objects").rename(tmp_path / "hidden")
         with ro.connect(cluster.address) as other:
             assert publish_checkpoint(other.session, open_block_store(tmp_path), "cluster").number == 1
+            (tmp_path / "hidden").rename(tmp_path / "objects")
             assert other.checkpoint(tmp_path).written_bytes == 0
-        (tmp_path / "hidden").rename(tmp_path / "objects")
         with ro.connect(cluster.address) as other:
             assert other.get_published("labelled").attrs == {"units": "K"}
             array = other.get_published("a").persist()
@@ -228,9 +231,48 @@ def test_damaged_object_is_named(client, tmp_path, damage, index):
         ro.restore(tmp_path)["a"].sum().compute()
     status, output = run_command("verify", tmp_path)
     assert (status, str(path) in output) == (1, True)
-    # An incremental checkpoint reads no page of its parent.
-    client.checkpoint(tmp_path, {"a": array}, incremental=(damage, index) != ("page", -1))
+    client.checkpoint(tmp_path, {"a": array})
     np.testing.assert_array_equal(ro.restore(tmp_path)["a"].compute(), VALUES)
+
+
+def test_damaged_page_beside_a_changed_page_is_written_again(client, tmp_path):
+    array = ro.asarray(VALUES, chunks=-1)
+    full_bytes = client.checkpoint(tmp_path, {"a": array}).written_bytes
+    flip_byte(list_object_files(tmp_path)[-1], -20)
+    array[0] = 0
+    assert client.checkpoint(tmp_path, {"a": array}).written_bytes < 1.01 * full_bytes
+    assert run_command("prune", tmp_path, "--keep", 1)[0] == 0
+    assert run_command("verify", tmp_path)[0] == 0
+    np.testing.assert_array_equal(ro.restore(tmp_path)["a"][1:].compute(), VALUES[1:])
+
+
+@pytest.mark.parametrize("index", [0, -1], ids=["table", "box"])
+def test_restored_array_without_its_objects_is_not_checkpointed(client, tmp_path, index):
+    client.checkpoint(tmp_path, {"a": ro.asarray(VALUES, chunks=(100, -1, -1))})
+    restored = ro.restore(tmp_path)
+    (path := list_object_files(tmp_path)[index]).unlink()
+    with pytest.raises(ro.CorruptSourceError, match=str(path)):
+        client.checkpoint(tmp_path, restored)
+    assert not (tmp_path / "manifest-2").exists()
+
+
+@pytest.mark.parametrize("damage", ["missing", "truncated"])
+def test_restored_array_repairs_an_incomplete_copy(client, tmp_path, damage):
+    client.checkpoint(tmp_path / "original", {"a": ro.asarray(VALUES, chunks=(100, -1, -1))})
+    copy = shutil.copytree(tmp_path / "original", tmp_path / "copy")
+    DAMAGES[damage](list_object_files(copy)[-1])
+    client.checkpoint(copy, ro.restore(tmp_path / "original"))
+    np.testing.assert_array_equal(ro.restore(copy)["a"].compute(), VALUES)
+
+
+def test_prune_keeps_the_last_complete_checkpoint(client, tmp_path):
+    client.checkpoint(tmp_path, {"a": ro.asarray(VALUES)})
+    old_paths = list_object_files(tmp_path)
+    client.checkpoint(tmp_path, {"a": ro.asarray(VALUES + 1)})
+    (path := [item for item in list_object_files(tmp_path) if item not in old_paths][-1]).unlink()
+    status, output = run_command("prune", tmp_path, "--keep", 1)
+    assert (status, str(path) in output) == (1, True)
+    np.testing.assert_array_equal(ro.restore(tmp_path, 1)["a"].compute(), VALUES)
 
 
 def test_damaged_manifest_is_named(client, tmp_path):
@@ -247,6 +289,21 @@ def test_damaged_manifest_is_named(client, tmp_path):
     assert run_command("prune", tmp_path, "--keep", 1)[0] == 0
     assert run_command("verify", tmp_path)[0] == 0
     assert ro.restore(tmp_path)["a"].compute().tolist() == [3] * 4
+
+
+def test_format_version_1_opens(client, tmp_path):
+    with tarfile.open(Path(write_checkpoint.__file__).with_name("checkpoint-v1.tar.gz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    assert run_command("verify", tmp_path) == (0, "Checkpoint 2: intact\nCheckpoint 3: intact\n")
+    assert client.checkpoint(tmp_path, ro.restore(tmp_path)).number == 5
+    for number, step in [(2, 1), (3, 2), (5, 2)]:
+        restored, expected = ro.restore(tmp_path, number), write_checkpoint.create_values(step)
+        assert (restored["step"], restored["options"]) == (step, expected["options"])
+        assert restored["dataset"].tas.encoding == expected["dataset"].tas.encoding
+        for name in ("state", "empty"):
+            np.testing.assert_array_equal(restored[name].compute(), expected[name], strict=True)
+        for name in ("dataset", "stacked", "tree"):
+            xr.testing.assert_identical(restored[name].compute(), expected[name])
 
 
 def test_later_format_is_refused(client, tmp_path):

@@ -94,6 +94,9 @@ class BlockStore(ABC):
     def delete_prefix(self, prefix: str) -> None:
         self.delete_objects([f"{prefix}/{key}" for key in self.list_objects(prefix)])
 
+    def sync_prefix(self, prefix: str) -> None:  # noqa: B027
+        """Make the directory of prefix and its ancestors survive a power loss, whoever has created them."""
+
     def _make_truncation_error(self, key: str, stop: int) -> TruncatedObjectError:
         return TruncatedObjectError(errno.EIO, f"the object has fewer than {stop} bytes", self.get_url(key))
 
@@ -143,6 +146,10 @@ class DirectoryBlockStore(BlockStore):
                 # NFS reports this also for a request that it has repeated.
                 return os.stat(temporary_path).st_nlink > 1
         return True
+
+    def sync_prefix(self, prefix: str) -> None:
+        with suppress(PermissionError):  # This user cannot read the parent of url, and has not created url.
+            sync_ancestors(self.get_url(prefix))
 
     def read_objects(self, keys: Sequence[str]) -> list[bytes | None]:
         return list(map(self._read_file, keys))

@@ -10,7 +10,6 @@ import numpy as np
 from msgspec import Struct, msgpack
 from numpy.typing import NDArray
 
-from reorder.errors import CorruptSourceError
 from reorder.files.checkpoints.layout import ArrayLayout
 from reorder.files.checkpoints.objects import (
     OBJECT_ID_BYTES,
@@ -21,8 +20,8 @@ from reorder.files.checkpoints.objects import (
     get_object_key,
     read_box,
     read_header,
-    read_reusable_pages,
     split_ids,
+    verify_frames,
 )
 from reorder.primitives.block_store import BlockStore
 from reorder.primitives.execution import TaskContext, send_result
@@ -155,25 +154,27 @@ class CheckpointSink:
     def write_region(self, region: Region, values: NDArray[Any]) -> list[BoxReport]:
         """Encode each box while the requests of others are in flight."""
         values, boxes = np.asarray(values, self.layout.dtype), split_region(self.layout.boxes, region)
-        reports, writes = [], deque[Future[None]]()
+        reports, writes = [], deque[Future[BoxReport]]()
         with ThreadPoolExecutor(MAX_CONCURRENT_OBJECTS) as pool:
             parent_objects = pool.map(self._read_parent_object, [box for _, box in boxes])
             for (index, box), parent_object in zip(boxes, parent_objects, strict=True):
                 box_values = _view_part(values, box, region)
                 item = encode_box(self.write_id, box_values, self.layout.page_shape, *parent_object)
-                written_bytes = sum(map(len, item.buffers))
-                reports.append(
-                    BoxReport(self.array_index, index, item.object_id, item.reused_ids, written_bytes)
-                )
                 if len(writes) == MAX_CONCURRENT_OBJECTS:
-                    writes.popleft().result()
-                if item.buffers:
-                    writes.append(
-                        pool.submit(self.store.put_object, get_object_key(item.object_id), item.buffers)
-                    )
-            for write in writes:
-                write.result()
-        return reports
+                    reports.append(writes.popleft().result())
+                writes.append(pool.submit(self._write_box, index, box_values, item))
+            return reports + [write.result() for write in writes]
+
+    def _write_box(self, index: int, values: NDArray[Any], item: EncodedObject) -> BoxReport:
+        """A prune may leave only this checkpoint, so it reuses no page that it has not read."""
+        try:
+            verify_frames(self.store, item.reused_pages)
+        except OSError:
+            item = encode_box(self.write_id, values, self.layout.page_shape)
+        if item.buffers:
+            self.store.put_object(get_object_key(item.object_id), item.buffers)
+        reused_ids = {page.object_id for page in item.reused_pages} - {item.object_id}
+        return BoxReport(self.array_index, index, item.object_id, reused_ids, sum(map(len, item.buffers)))
 
     def _read_parent_object(self, box: Region) -> tuple[ObjectId, list[Page]]:
         """Whatever is damaged in the parent is written again."""
@@ -187,6 +188,6 @@ class CheckpointSink:
             return b"", []
         try:
             object_id = _find_object_id(self.store, parent, index)
-        except CorruptSourceError:
+            return object_id, read_header(self.store, object_id, get_region_shape(box), page_shape)
+        except OSError:
             return b"", []
-        return object_id, read_reusable_pages(self.store, object_id, get_region_shape(box), page_shape)

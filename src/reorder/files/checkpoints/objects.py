@@ -7,8 +7,7 @@ import re
 import secrets
 import struct
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
-from contextlib import suppress
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from math import prod
 from typing import Any, NamedTuple
 
@@ -36,6 +35,8 @@ MIN_REUSED_FRACTION = 0.25
 """Of the pages of an earlier object. This bounds the dead bytes that a checkpoint keeps from pruning."""
 MAX_REMOTE_GAP_BYTES = 1 << 20
 """Unneeded bytes between two pages that cost less than another request."""
+MAX_VERIFIED_BYTES = 8 << 20
+"""Bounds the buffers of verify_frames."""
 
 _GENERATION_BYTES = 8
 _OWN_OBJECT = bytes(OBJECT_ID_BYTES)
@@ -60,8 +61,8 @@ class EncodedObject(NamedTuple):
     object_id: ObjectId
     buffers: list[bytes]
     """Empty if the object exists."""
-    reused_ids: set[ObjectId]
-    """The other objects that its header refers to."""
+    reused_pages: set[Page]
+    """Those that are already in the store."""
 
 
 def make_write_id(generation: int) -> bytes:
@@ -91,14 +92,27 @@ def _make_damage_error(store: BlockStore, object_id: ObjectId, part: str) -> Cor
     return CorruptSourceError(f"checkpoint object {url} is damaged: {part} does not match its hash")
 
 
+def _make_missing_error(url: str) -> CorruptSourceError:
+    return CorruptSourceError(
+        f"checkpoint object {url} is missing: it was deleted, its checkpoint was pruned, or this host does "
+        "not have that file system"
+    )
+
+
+def check_objects_exist(store: BlockStore, object_ids: Iterable[ObjectId]) -> None:
+    """List the prefix of each write. This reads no object."""
+    keys = set(map(get_object_key, object_ids))
+    for prefix in {key.rpartition("/")[0] for key in keys}:
+        keys.difference_update(f"{prefix}/{name}" for name in store.list_names(prefix))
+    if keys:
+        raise _make_missing_error(store.get_url(min(keys)))
+
+
 def _read_ranges(store: BlockStore, ranges: Sequence[RangeRead]) -> None:
     try:
         store.read_ranges(ranges)
     except FileNotFoundError as error:
-        raise CorruptSourceError(
-            f"checkpoint object {error.filename} is missing: it was deleted, its checkpoint was pruned, or "
-            "this host does not have that file system"
-        ) from None
+        raise _make_missing_error(error.filename) from None
     except TruncatedObjectError as error:
         raise CorruptSourceError(f"checkpoint object {error.filename} is damaged: {error.strerror}") from None
     read_counter.add_bytes(sum(buffer.nbytes for _, _, buffer in ranges))
@@ -117,23 +131,8 @@ def read_header(
     ]
 
 
-def read_reusable_pages(
-    store: BlockStore, object_id: ObjectId, shape: tuple[int, ...], page_shape: tuple[int, ...]
-) -> list[Page]:
-    """Return the header, or nothing if it is damaged or an object that it needs is missing or truncated."""
-    with suppress(CorruptSourceError):
-        pages = read_header(store, object_id, shape, page_shape)
-        stops = dict(sorted((page.object_id, page.offset + page.length) for page in pages))
-        _read_ranges(
-            store,
-            [(get_object_key(item), stop - 1, memoryview(bytearray(1))) for item, stop in stops.items()],
-        )
-        return pages
-    return []
-
-
-def _read_pages(store: BlockStore, pages: Collection[Page]) -> Iterator[tuple[Page, bytes]]:
-    """Yield each of pages with its verified values."""
+def _read_frames(store: BlockStore, pages: Collection[Page]) -> Iterator[tuple[Page, memoryview]]:
+    """Yield each of pages with its verified compressed bytes."""
     max_gap = MAX_REMOTE_GAP_BYTES if store.is_remote else 0
     runs: list[list[Page]] = []
     for page in sorted(pages, key=lambda page: (page.object_id, page.offset)):
@@ -148,11 +147,26 @@ def _read_pages(store: BlockStore, pages: Collection[Page]) -> Iterator[tuple[Pa
     for run, buffer in pairs:
         for page in run:
             compressed = buffer[page.offset - run[0].offset :][: page.length]
-            if xxh3_64_intdigest(compressed) != page.checksum or (
-                xxh3_128_digest(data := blosc.decompress(compressed)) != page.content_hash
-            ):
+            if xxh3_64_intdigest(compressed) != page.checksum:
                 raise _make_damage_error(store, page.object_id, f"the page at offset={page.offset}")
-            yield page, data
+            yield page, compressed
+
+
+def _read_pages(store: BlockStore, pages: Collection[Page]) -> Iterator[tuple[Page, bytes]]:
+    """Yield each of pages with its verified values."""
+    for page, compressed in _read_frames(store, pages):
+        if xxh3_128_digest(data := blosc.decompress(compressed)) != page.content_hash:
+            raise _make_damage_error(store, page.object_id, f"the page at offset={page.offset}")
+        yield page, data
+
+
+def verify_frames(store: BlockStore, pages: Collection[Page]) -> None:
+    """Compare the checksums of pages, without decompressing them."""
+    ordered = sorted(pages, key=lambda page: (page.object_id, page.offset))
+    batch_size = max(1, MAX_VERIFIED_BYTES // max([page.length for page in pages], default=1))
+    for start in range(0, len(ordered), batch_size):
+        for _ in _read_frames(store, ordered[start : start + batch_size]):
+            pass
 
 
 def verify_pages(store: BlockStore, header: Sequence[Page]) -> None:
@@ -220,9 +234,9 @@ def encode_box(
         if content_hash not in old_hashes and content_hash not in new_pages:
             new_pages[content_hash] = compress_page(data)
     if hashes == [page.content_hash for page in old_pages]:
-        return EncodedObject(old_id, [], {page.object_id for page in old_pages} - {old_id})
+        return EncodedObject(old_id, [], set(old_pages))
     pages = _select_reused_pages(set(hashes), old_pages)
-    reused_ids = {page.object_id for page in pages.values()}
+    reused_pages = set(pages.values())
     for key, content_hash in zip(keys, hashes, strict=True):
         if content_hash not in pages and content_hash not in new_pages:
             new_pages[content_hash] = compress_page(_view_bytes(values[key]))
@@ -234,4 +248,4 @@ def encode_box(
         )
         offset += len(compressed)
     header = b"".join([_PAGE_ENTRY.pack(*pages[content_hash]) for content_hash in hashes])
-    return EncodedObject(write_id + xxh3_128_digest(header), [header, *new_pages.values()], reused_ids)
+    return EncodedObject(write_id + xxh3_128_digest(header), [header, *new_pages.values()], reused_pages)

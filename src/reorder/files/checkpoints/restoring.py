@@ -114,11 +114,11 @@ def open_array(session: Session, store: BlockStore, entry: ArrayEntry, tiles: Gr
         return create_array(launch, source, tiles)
 
 
-def find_restored_entry(array: Array) -> ArrayEntry | None:
-    """Return the entry that array was restored from, if it is still that whole array."""
+def find_restored_entry(store: BlockStore, array: Array) -> ArrayEntry | None:
+    """Return the entry of store that array was restored from, if it is still that whole array."""
     expression = array.get_expression()
     if type(expression) is not Source or CheckpointSource.__name__.encode() not in expression.source.data:
         return None
     source = expression.source.load()
     is_whole = type(source) is CheckpointSource and source.entry.layout.dtype == expression.dtype
-    return source.entry if is_whole else None
+    return source.entry if is_whole and source.store.url == store.url else None

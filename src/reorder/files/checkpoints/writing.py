@@ -14,7 +14,13 @@ from reorder.array.core.file_stages import launch_sinks
 from reorder.driver.frontend.result_collection import collect_results
 from reorder.driver.frontend.session import Session
 from reorder.errors import CorruptSourceError
-from reorder.files.checkpoints.arrays import ArrayEntry, BoxReport, CheckpointSink, encode_table
+from reorder.files.checkpoints.arrays import (
+    ArrayEntry,
+    BoxReport,
+    CheckpointSink,
+    encode_table,
+    list_object_ids,
+)
 from reorder.files.checkpoints.catalog import (
     RESERVE_BYTES,
     RESERVE_KEY,
@@ -27,7 +33,12 @@ from reorder.files.checkpoints.catalog import (
     read_manifest,
 )
 from reorder.files.checkpoints.layout import plan_layout
-from reorder.files.checkpoints.objects import get_object_key, get_write_prefix, make_write_id
+from reorder.files.checkpoints.objects import (
+    check_objects_exist,
+    get_object_key,
+    get_write_prefix,
+    make_write_id,
+)
 from reorder.files.checkpoints.restoring import find_restored_entry
 from reorder.files.sessions import WriteBarrier
 from reorder.primitives.block_store import BlockStore
@@ -87,6 +98,8 @@ class _Write:
             if RESERVE_KEY not in self._store.list_names():
                 self._store.put_object(RESERVE_KEY, [secrets.token_bytes(RESERVE_BYTES)])
             entries = self._write_objects(arrays)
+            # The task that created the directory may have died before its fsync.
+            self._store.sync_prefix(get_write_prefix(self._id) if self._written_sizes else "")
             self._barrier.commit_launches()
             return self._create_manifest(documents, entries)
         except OSError:
@@ -123,8 +136,9 @@ class _Write:
         sinks: dict[str, CheckpointSink] = {}
         parent_entries = set(self._parents.values())
         for key, array in arrays.items():
-            if isinstance(array, Array) and (entry := find_restored_entry(array)) in parent_entries:
-                assert entry is not None
+            entry = find_restored_entry(self._store, array) if isinstance(array, Array) else None
+            if entry is not None and entry in parent_entries:
+                check_objects_exist(self._store, list_object_ids(self._store, entry))
                 entries[key] = entry
                 continue
             tiles = (
