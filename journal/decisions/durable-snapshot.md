@@ -27,12 +27,14 @@ the snapshot is the set of bindings with `is_durable`, so the catalogs of all re
 
 A snapshot holds an expression as its description, so `x = x + opened` could exchange a durable value for one that needs a file.
 The driver cannot tell which array replaces which. So the snapshot does not advance while both hold: an array that was durable and
-independent of files at the last sync is gone, and a result computed from files is live. The next sync stores all such results, or raises.
+independent of files at the last sync is gone, and a result of a file and a stored operand is live. A result of a constant such as `zeros`
+may have no stored operand, so after the loss of a constant every result of a file counts. The next sync stores all such results, or raises.
 
 | Rejected | Why |
 | --- | --- |
 | Evaluate `stored + opened` at its line if it fits (the first rule) | It lost `x` if the sum did not fit, if `opened` was larger, or if `x` was `zeros` |
 | Store every array over a file at each sync | No program could keep an archive open after a durable sync. Opened variables and selections are therefore exempt |
+| Block for every result of a file (the second rule) | A live `opened - 273.15` was stored, or raised, after [any drop](../measurements/review-of-checkpoints.md) |
 | Block only for a description that alone holds a stored operand | `zeros + opened` has none, and `opened - opened.mean()` has one |
 | Count the drop of any array of the snapshot | Whether a temporary is in it depends on the time of a background commit, and so would the error |
 
