@@ -7,6 +7,7 @@
 | An incremental checkpoint reused a damaged page although it had the values, and reported success. After a prune no intact copy remained | It reads each reused frame, and writes the box again if one differs from its checksum |
 | An unchanged restored array was carried over with its objects missing | Its objects are listed, and a missing one raises |
 | An array that was restored from another URL was carried over into an incomplete copy of that store | Only the same URL is carried over. The other case repairs the copy |
+| A prune deleted the last complete checkpoint if the latest had lost an object | It lists the objects of the latest first, and refuses |
 | A task that died between `mkdir` and its `fsync` left the directory unsynced, because the repeated task found it. A checkpoint without objects did not sync the parent of the store | The client syncs the ancestors before the manifest |
 
 After a change of 1% of 0.93 GiB, reading the reused frames raises the cost from 1.1-1.2 to 1.4 CPU-seconds. A full checkpoint takes 3.1. The
@@ -17,7 +18,7 @@ has no values to repair it with. So damage inside its objects remains until `ver
 
 | Tried | Result |
 | --- | --- |
-| MinIO: two writing clusters and a prune every 0.7 s, all killed at a random time, four times | 125 acknowledged checkpoints had distinct numbers, and each listed one was intact. This ran before the fixes |
+| MinIO: two writing clusters and a prune every 0.7 s, all killed at a random time, four times | Before and after the fixes, 125 and 82 acknowledged checkpoints had distinct numbers, and each listed one was intact |
 | A later client reads and checkpoints a published S3 restore | Works with `AWS_*` variables that the program sets. Variables that only the client's shell has do not reach the nodes, as with Zarr |
 | Four real NetCDF files, and 16 kinds of xarray objects | Identical. For the files, also the encodings, and the outputs of `to_netcdf` and `to_zarr` |
 | Relative paths with `chdir`, a killed kernel with a prune, scratch arrays, deferred mode, four kinds of task error, Python 3.15 | No fault |

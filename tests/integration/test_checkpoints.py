@@ -265,6 +265,16 @@ def test_restored_array_repairs_an_incomplete_copy(client, tmp_path, damage):
     np.testing.assert_array_equal(ro.restore(copy)["a"].compute(), VALUES)
 
 
+def test_prune_keeps_the_last_complete_checkpoint(client, tmp_path):
+    client.checkpoint(tmp_path, {"a": ro.asarray(VALUES)})
+    old_paths = list_object_files(tmp_path)
+    client.checkpoint(tmp_path, {"a": ro.asarray(VALUES + 1)})
+    (path := [item for item in list_object_files(tmp_path) if item not in old_paths][-1]).unlink()
+    status, output = run_command("prune", tmp_path, "--keep", 1)
+    assert (status, str(path) in output) == (1, True)
+    np.testing.assert_array_equal(ro.restore(tmp_path, 1)["a"].compute(), VALUES)
+
+
 def test_damaged_manifest_is_named(client, tmp_path):
     for step in (1, 2):
         client.checkpoint(tmp_path, {"a": ro.full(4, step)})

@@ -25,6 +25,7 @@ from reorder.files.checkpoints.layout import ArrayLayout
 from reorder.files.checkpoints.objects import (
     OBJECT_PREFIX,
     ObjectId,
+    check_objects_exist,
     get_object_key,
     get_write_generation,
     read_header,
@@ -115,7 +116,8 @@ def prune_checkpoints(
         if candidate_numbers is not None:
             kept_numbers = [item for item in numbers if item in kept_numbers or item not in candidate_numbers]
         try:
-            needed_ids = _collect_needed_ids(store, kept_numbers)
+            check_objects_exist(store, needed_ids := _collect_needed_ids(store, kept_numbers[-1:]))
+            needed_ids |= _collect_needed_ids(store, kept_numbers[:-1])
         except CorruptSourceError as error:
             if read_catalog(store).generation != catalog.generation:
                 continue
