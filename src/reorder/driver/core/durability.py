@@ -20,7 +20,6 @@ from reorder.primitives.expressions import (
     iterate_leaves,
 )
 from reorder.primitives.scratch_arrays import reads_scratch
-from reorder.primitives.scratch_arrays import reads_scratch
 from reorder.protocol.cluster import Catalog
 from reorder.protocol.version import Version
 
