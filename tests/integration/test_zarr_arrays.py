@@ -12,6 +12,7 @@ from zarr.codecs import BloscCodec, BytesCodec, GzipCodec, TransposeCodec
 import reorder as ro
 from reorder.errors import CorruptSourceError, SourceChangedError
 from reorder.files.sessions import WriteBarrier
+from reorder.files.zarr_sink import STRIP_LENGTH
 from reorder.files.zarr_transaction import begin_transaction
 
 pytestmark = pytest.mark.usefixtures("client")
@@ -107,6 +108,15 @@ def test_truncated_chunk_is_named_by_the_launch_that_reads_it(tmp_path, name):
     np.testing.assert_array_equal((array[:4] + 1).compute(), VALUES[:4] + 1)
     with pytest.raises(CorruptSourceError, match="a/c/1/1/0"):
         (array + 1).sum()
+
+
+@pytest.mark.parametrize(("dtype", "fill_value"), [("f4", np.nan), ("i2", 0), ("c16", 0)])
+def test_only_a_chunk_without_any_other_value_than_the_fill_value_is_omitted(tmp_path, dtype, fill_value):
+    values = np.full((3, 2 * STRIP_LENGTH), fill_value, dtype)
+    values[-1, -1] = 1
+    ro.to_zarr(ro.asarray(values, chunks=(3, STRIP_LENGTH)), path := tmp_path / "store.zarr")
+    assert os.listdir(path / "c/0") == ["1"]
+    np.testing.assert_array_equal(zarr.open_array(path)[...], values)
 
 
 def test_checksum_detects_a_flipped_bit(tmp_path):

@@ -72,6 +72,13 @@ class DirectCodec(NamedTuple):
             data = functions[0](data, codec.level) if functions and codec.level > 0 else codec.encode(data)
         return data
 
+    def encode_buffers(self, values: NDArray[Any]) -> list[Any]:
+        """Return the result of encode in parts. numcodecs would copy the data to append a checksum."""
+        if not self.byte_codecs or self.byte_codecs[-1] != SHARD_INDEX_CHECKSUM:
+            return [self.encode(values)]
+        data = DirectCodec(self.stored_dtype, self.byte_codecs[:-1]).encode(values)
+        return [data, struct.pack("<I", SHARD_INDEX_CHECKSUM.checksum(np.frombuffer(data, np.uint8)))]
+
     def decode_into(self, data: Any, shape: tuple[int, ...], selection: Selection, out: NDArray[Any]) -> None:
         is_verbatim = out.flags.c_contiguous and (out.shape, out.dtype) == (shape, self.stored_dtype)
         for index in reversed(range(len(self.byte_codecs))):

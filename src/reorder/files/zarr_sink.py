@@ -14,10 +14,14 @@ from reorder.files.zarr_layout import (
     ABSENT_CHUNK,
     SHARD_INDEX_CHECKSUM,
     SHARD_INDEX_DTYPE,
+    DirectCodec,
     ZarrLayout,
     iterate_cells,
 )
 from reorder.primitives.execution import TaskContext, send_result
+
+STRIP_LENGTH = 1 << 16
+"""The search for a value other than the fill value reads this many elements at a time."""
 
 
 @dataclass(frozen=True)
@@ -56,36 +60,41 @@ class ZarrSink:
                 yield name, self._encode_shard(values[key], position)
             else:
                 # A writer may begin its request before it takes the bytes.
-                yield name, map(self._encode_chunk, [values[key]], [layout.get_file_shape(position)])
+                yield name, self._encode_chunk(values[key], layout.get_file_shape(position))
 
     def _is_omitted(self, values: NDArray[Any]) -> bool:
         if self.writes_empty_chunks:
             return False
         fill_value = np.asarray(self.layout.fill_value, values.dtype)
-        return all(_equals_fill_value(part, fill_value) for part in (values.flat[:1], values))
+        if not _equals_fill_value(values.flat[:1], fill_value):
+            return False
+        strips: Any = np.nditer(values, ["external_loop", "buffered"], buffersize=STRIP_LENGTH)
+        return all(_equals_fill_value(strip, fill_value) for strip in strips)
 
     def _encode_shard(self, values: NDArray[Any], position: tuple[int, ...]) -> Iterator[Any]:
         index = np.full(self.layout.get_shard_index_shape(position), ABSENT_CHUNK, SHARD_INDEX_DTYPE)
         offset = 0
         for chunk_position, _, key in iterate_cells(tuple(map(range, values.shape)), self.layout.chunk_shape):
             if not self._is_omitted(values[key]):
-                data = memoryview(self._encode_chunk(values[key], self.layout.chunk_shape))
-                index[chunk_position] = offset, data.nbytes
-                offset += data.nbytes
-                yield data
+                buffers = list(self._encode_chunk(values[key], self.layout.chunk_shape))
+                nbytes = sum(memoryview(data).nbytes for data in buffers)
+                index[chunk_position] = offset, nbytes
+                offset += nbytes
+                yield from buffers
         yield SHARD_INDEX_CHECKSUM.encode(index)
 
-    def _encode_chunk(self, values: NDArray[Any], shape: tuple[int, ...]) -> Any:
+    def _encode_chunk(self, values: NDArray[Any], shape: tuple[int, ...]) -> Iterator[Any]:
         padded = values if self.codec_tolerance is None else np.asarray(values, order="C")  # For ZFP.
         if values.shape != shape:
             padded = np.full(shape, self.layout.fill_value, self.layout.dtype)
             padded[tuple(map(slice, values.shape))] = values
-        data = self.layout.codec.encode(padded)
+        codec = self.layout.codec
+        buffers = codec.encode_buffers(padded) if isinstance(codec, DirectCodec) else [codec.encode(padded)]
         if self.codec_tolerance is not None:
             actual = np.empty(values.shape, values.dtype)
-            self.layout.codec.decode_into(data, shape, tuple(map(range, values.shape)), actual)
+            codec.decode_into(b"".join(buffers), shape, tuple(map(range, values.shape)), actual)
             check_round_trip(self.array_path, values, actual, "its Zarr filters", self.codec_tolerance)
-        return data
+        yield from buffers
 
 
 def _equals_fill_value(values: NDArray[Any], fill_value: NDArray[Any]) -> bool:
