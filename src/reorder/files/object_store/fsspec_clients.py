@@ -5,6 +5,8 @@ import posixpath
 import secrets
 from collections.abc import Collection, Hashable, Mapping
 from contextlib import suppress
+from datetime import datetime
+from email.utils import parsedate_to_datetime
 from functools import lru_cache
 from importlib import import_module
 from typing import Any
@@ -227,10 +229,9 @@ class S3Client(FsspecClient):
 
     async def _call_object(self, method: str, key: str, **options: Any) -> Any:
         """s3fs adds those of s3_additional_kwargs that method accepts."""
-        file_system = _widen_connection_pool(self.store.fs)
+        file_system = await _connect_file_system(self.store.fs)
         bucket, path, _ = file_system.split_path(self._get_path(key))
         if "Body" in options:
-            await file_system.set_session()
             events = (await file_system.get_s3(bucket)).meta.events
             events.register("before-sign.s3", _remove_expectation, unique_id="reorder-expectation")
         return await file_system._call_s3(method, Bucket=bucket, Key=path, **file_system.req_kw, **options)
@@ -313,7 +314,7 @@ class S3Client(FsspecClient):
 
     async def _list_entries(self, prefix: str, **options: Any) -> dict[str, Any]:
         bucket, root, _ = self.store.fs.split_path(self._get_path(prefix))
-        file_system, root = _widen_connection_pool(self.store.fs), root and root + "/"
+        file_system, root = await _connect_file_system(self.store.fs), root and root + "/"
         entries, options = {}, {"Bucket": bucket, "Prefix": root, **file_system.req_kw, **options}
         while True:
             page = await file_system._call_s3("list_objects_v2", **options)
@@ -434,6 +435,25 @@ def make_s3_task_options(options: Mapping[str, Any]) -> dict[str, Any]:
 def _widen_connection_pool(file_system: Any) -> Any:
     options = {**_get_wide_options(file_system), "use_listings_cache": False}
     return type(file_system)(*file_system.storage_args, **options)
+
+
+async def _connect_file_system(file_system: Any) -> Any:
+    """Return the file system for the requests of S3Client. A session of the user keeps its parser."""
+    wide_system = _widen_connection_pool(file_system)
+    await wide_system.set_session()
+    if "session" not in file_system.storage_options:
+        parser_factory = wide_system.session.get_component("response_parser_factory")
+        parser_factory.set_parser_defaults(timestamp_parser=_parse_timestamp)
+    return wide_system
+
+
+def _parse_timestamp(value: Any) -> Any:
+    """botocore's parser, which accepts any format, takes two thirds of the time of a listing."""
+    for parse in (datetime.fromisoformat, parsedate_to_datetime):
+        with suppress(AttributeError, TypeError, ValueError):
+            if (timestamp := parse(value)).tzinfo is not None:
+                return timestamp
+    return import_module("botocore.utils").parse_timestamp(value)
 
 
 def _get_wide_options(file_system: Any) -> dict[str, Any]:
