@@ -155,6 +155,35 @@ def test_commit_needs_the_copies_and_then_the_coordinators(script):
     assert request.is_done and entry.state == EntryState.COMMITTED
 
 
+@pytest.mark.parametrize("has_early_fault", [False, True])
+def test_awaited_commit_copies_surviving_versions_while_launches_run(script, has_early_fault):
+    surviving, replaced = script.launch("x", LARGE_BYTES), script.launch("y", LARGE_BYTES)
+    script.complete(surviving)
+    script.complete(replaced)
+    running = script.launch("y")
+    assert not script.get_sent(messages.Replicate)
+    request = script.request(SyncLevel.COMMITTED)
+    script.advance()
+    assert [item.versions for item in script.get_sent(messages.Replicate)] == [
+        surviving.get_output_versions()
+    ]
+    script.finish_copies(FaultKind.STORAGE_FULL if has_early_fault else None)
+    script.complete(running)
+    assert not script.cuts and script.core.failure is None
+    expected_versions = {*surviving.get_output_versions(), *running.get_output_versions()}
+    assert set(script.get_sent(messages.Replicate)[-1].versions) == expected_versions
+    script.commit()
+    assert request.is_done
+
+
+def test_early_copies_leave_scarce_memory_to_the_running_launches():
+    script = Script(node_bytes=(LARGE_BYTES, 1 << 40))
+    script.complete(script.launch("x", LARGE_BYTES))
+    script.launch("y")
+    script.request(SyncLevel.COMMITTED)
+    assert not script.get_sent(messages.Replicate)
+
+
 def test_dead_version_is_freed_at_once_and_never_copied(script):
     first, second = script.launch(), script.launch()
     first_id = first.get_output_versions()[0].id

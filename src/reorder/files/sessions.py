@@ -22,11 +22,14 @@ class WriteBarrier:
     def __init__(self, sessions: Iterable[Session] = (), is_transaction: bool = False) -> None:
         """Raise the error of an earlier launch, before any file is touched.
 
-        A transaction leaves the launches that are held for forwarding to its own tasks.
+        A transaction leaves the launches that are held for forwarding to its own tasks. Its commit begins
+        at once, and so overlaps the earlier launches and the staging of metadata.
         """
         self._sessions = set(sessions)
         if not is_session_deferred() and (current := find_usable_session()) is not None:
             self._sessions.add(current)
+        if is_transaction:
+            self.start_commits()
         for session in self._sessions:
             session.wait_until_observable(except_held=is_transaction)
 

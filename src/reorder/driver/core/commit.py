@@ -5,8 +5,10 @@ from collections import Counter
 from reorder.driver.core.cut_policy import MIN_LARGE_CUT_BYTES, Backlog, CutPolicy, CutUrgency
 from reorder.driver.core.dispatch import ENCODING_ERRORS, Dispatcher
 from reorder.driver.core.durability import SnapshotChange, make_reference_error, make_snapshot_error
+from reorder.driver.core.limits import Limits
 from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.driver.core.tables import PendingCut, RenameTables
+from reorder.driver.core.window import Window
 from reorder.driver.entry import Entry
 from reorder.errors import ClusterError, ClusterMemoryError, DataLostError
 from reorder.protocol.cluster import CatalogFullError
@@ -53,6 +55,8 @@ class Committer:
         self._attempt: _Attempt | None = None
         self._has_partial_copies = False
         """An abandoned cut has done part of the copying of the next one."""
+        self._early_dispatcher: Dispatcher | None = None
+        """That of the epoch in which copy_retired_versions has run for the next cut."""
         self._committed_entries: list[Entry] = []
         self.backlog = Backlog()
         """Retired after the cut in progress."""
@@ -95,6 +99,7 @@ class Committer:
         if dispatcher.tree.replicas.open_count:
             # A late fault of an earlier command would hide one of the cut. The copies in flight continue.
             dispatcher.cancel_replication()
+        self._early_dispatcher = None
         tables, snapshot = self._tables, self._tables.snapshot
         cut = tables.begin_cut()
         snapshot.record_changes(cut.values)
@@ -165,6 +170,19 @@ class Committer:
         """Copy versions for a cut that cannot begin yet."""
         dispatcher.replicate_versions(versions, durable=False, is_background=False)
         self._has_partial_copies = True
+
+    def copy_retired_versions(self, window: Window, limits: Limits) -> None:
+        """A cut will follow the launches of window, so copy what they leave alive while they run."""
+        tables, dispatcher = self._tables, window.dispatcher
+        if not self.is_idle or self._early_dispatcher is dispatcher or tables.new_bytes < MIN_LARGE_CUT_BYTES:
+            return
+        self._early_dispatcher, entries = dispatcher, window.get_entries()
+        peak_bytes = tables.stored_bytes + sum(entry.load.nbytes for entry in entries)
+        # The copies must not evict the blocks that the launches need.
+        if not dispatcher.can_replicate or limits.replica_count * peak_bytes > limits.memory_bytes:
+            return
+        if versions := tables.get_unreplicated_versions({key for entry in entries for key in entry.writes}):
+            self.start_early_copies(dispatcher, versions)
 
     def _abandon_cut(self, attempt: _Attempt, dispatcher: Dispatcher) -> None:
         dispatcher.cancel_replication()
@@ -252,6 +270,7 @@ class Committer:
         """Return to the committed table, and return the entries that had retired since, oldest first."""
         entries = [*(self._attempt.backlog.entries if self._attempt else []), *self.backlog.entries]
         self._attempt, self.backlog, self._has_partial_copies = None, Backlog(), False
+        self._early_dispatcher = None
         self._tables.reduced_versions.forget_entries(entries)
         self._tables.discard_uncommitted()
         return entries

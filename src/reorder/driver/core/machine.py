@@ -321,6 +321,8 @@ class DriverCore:
             self.effect_barrier.advance(window.dispatcher)
             self._update_overloaded_shards()
             self._requests.serve_requests()
+            if self._requests.will_await_commit and window.fault is None and not window.is_empty:
+                self.committer.copy_retired_versions(window, self.limits)
         elif self._requests.will_await_commit or self._get_cut_urgency() >= CutUrgency.FORCED:
             replay.start_copies()
         if window.dispatcher.can_dispatch and replay.admits_dispatch:
