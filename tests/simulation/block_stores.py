@@ -359,6 +359,10 @@ class SimulatedMapper:
     def map_output(self, location):
         return memoryview(self._store.slots[location.offset])
 
+    @property
+    def has_peer_inputs(self):
+        return bool(self._task_peers)
+
     def check_epoch(self, epoch):
         if any(owner.epoch != epoch for owner in self._task_peers):
             raise ArenaUnavailableError(f"the owner of an input has left epoch={epoch}")

@@ -93,7 +93,9 @@ def test_lease_can_be_copied_and_mapped(node, mapper, peer, tier, nbytes):
 @pytest.mark.parametrize("tier", ["memory", "overflow"])
 def test_lease_ends_with_its_epoch(node, mapper, peer, tier, nbytes):
     location = lease_block(peer, tier, nbytes)
+    assert not mapper.has_peer_inputs
     mapper.map_input(location)
+    assert mapper.has_peer_inputs
     peer.store.set_epoch(4)
     assert copy_block(node, location, 3) is None
     with pytest.raises(ArenaUnavailableError, match="epoch 4, expected 3"):

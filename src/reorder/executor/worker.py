@@ -179,7 +179,8 @@ class TaskRunner:
         parts = map_inputs(self._mapper, request, stage, output_memories, blocks)
         is_compacting = stage.kernel is not None and not stage.per_tile
         reader: Any = (CompactReader if is_compacting else ExpressionReader)(parts, stage, request.block)
-        if request.side_effects:
+        # The blocks of this node stay pinned until the task ends, and a built-in kernel keeps no view.
+        if request.side_effects and (manifest is not None or self._mapper.has_peer_inputs):
             reader = self._make_checked_reader(reader, request.epoch)
         if request.is_probe:
             self._setups.run_setups(None, request.epoch)

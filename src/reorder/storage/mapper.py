@@ -47,6 +47,11 @@ class LocationMapper:
                 return view
         return None
 
+    @property
+    def has_peer_inputs(self) -> bool:
+        """Whether the task has mapped a block of another node, whose lease can end at any time."""
+        return bool(self._task_peers)
+
     def check_epoch(self, epoch: Epoch) -> None:
         """Call after reading the inputs: they were valid if no peer has left epoch."""
         for arena in self._task_peers.values():
