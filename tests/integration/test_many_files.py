@@ -88,6 +88,11 @@ def add_bounds(dataset, index):
     return dataset.assign(bounds=(("time", "edge"), dataset.time.values[:, None] + [0, 1]))
 
 
+def add_strings(dataset, index):
+    """As expver in the files of ERA5. xarray loads such a variable when it opens the file."""
+    return dataset.assign_coords(expver=("time", [f"{index:04}"] * dataset.sizes["time"]))
+
+
 def unpack_later_files(dataset, index):
     return dataset.drop_encoding().astype("f4") if index >= 6 else dataset
 
@@ -100,6 +105,8 @@ CASES = {
     "no index": (lambda dataset, index: dataset.drop_vars("time"), NESTED, 2),
     "dtypes": (unpack_later_files, {}, 4),
     "cftime bounds": (add_bounds, {}, 2),
+    "strings": (add_strings, {}, 2),
+    "chunked strings": (add_strings, {"chunks": {"time": 2}}, 2),
     "static variables": (add_static_variables, {}, 4),
     "first static variables": (add_static_variables, MINIMAL, 2),
     "different static variables": (add_static_variables, {"data_vars": "different", "compat": "equals"}, 4),

@@ -15,7 +15,12 @@ from reorder.files.dataset_headers import MAX_HEADER_BYTES, make_backend
 from reorder.files.file_series import Row, make_row, omit_axis
 from reorder.files.posix.fingerprints import FileFingerprint
 from reorder.protocol.grid import Grid
-from reorder.xarray.compat.readers import attach_fingerprint, make_source_node, prepare_sources
+from reorder.xarray.compat.readers import (
+    attach_fingerprint,
+    is_file_reader,
+    make_source_node,
+    prepare_sources,
+)
 from reorder.xarray.manager import ReorderManager
 
 MAX_COMPARED_BYTES = 1 << 25
@@ -27,6 +32,16 @@ class LazyPart(NamedTuple):
     tiles: Grid
 
 
+class LoadedPart(NamedTuple):
+    """Of a variable that xarray loads and then chunks, such as one of variable-length strings."""
+
+    values: NDArray[Any]
+    tiles: Grid
+
+
+Part = LazyPart | LoadedPart | NDArray[Any]
+
+
 class FileSummary(NamedTuple):
     signature: bytes
     """Equal for files of which xarray would use nothing but parts, if they follow the same first file."""
@@ -34,7 +49,7 @@ class FileSummary(NamedTuple):
     index_digest: bytes
     """Of the indexes of the other dimensions."""
     length: int
-    parts: dict[Hashable, LazyPart | NDArray[Any]]
+    parts: dict[Hashable, Part]
     """The variables that have the concatenated dimension."""
 
 
@@ -73,7 +88,7 @@ class FileSummarizer:
             create_default_indexes=False,
             cache=False,
         )
-        parts: dict[Hashable, LazyPart | NDArray[Any]] = {}
+        parts: dict[Hashable, Part] = {}
         layouts, indexes, compared_bytes, loaded_bytes = list[Any](), [], 0, 0
         variables = dict(sorted(dataset.variables.items(), key=lambda item: str(item[0])))
         for name, variable in variables.items():
@@ -87,10 +102,13 @@ class FileSummarizer:
                     if (compared_bytes := compared_bytes + variable.nbytes) > MAX_COMPARED_BYTES:
                         return None
                     layouts += [tiles, _digest_values(variable.values)]
-            elif reader is None or variable.dtype.hasobject:
+            elif reader is None or variable.dtype.hasobject or not is_file_reader(reader):
                 parts[name] = values = variable.values
                 if (loaded_bytes := loaded_bytes + values.nbytes) > MAX_HEADER_BYTES:
                     return None
+                if reader is not None and not variable.dtype.hasobject:
+                    parts[name] = LoadedPart(values, tiles)
+                    layouts.append(omit_axis(tiles, variable.dims.index(self.dimension)))
             else:
                 attach_fingerprint(reader, fingerprint)
                 with prepare_sources(dataset.variables):

@@ -21,8 +21,9 @@ from reorder.files.dataset_headers import FileHeaders, make_backend
 from reorder.files.file_series import MIN_SERIES_LENGTH, gather_series, join_grids, make_series
 from reorder.files.posix.fingerprints import combine_clock_waits
 from reorder.primitives.expressions import Expression
-from reorder.protocol.grid import Grid, encode_chunks, make_regular_chunks
-from reorder.xarray.compat.file_summaries import FileSummarizer, FileSummary, LazyPart
+from reorder.protocol.grid import Grid, decode_chunks, encode_chunks, make_regular_chunks
+from reorder.xarray.chunked_arrays import create_from_array
+from reorder.xarray.compat.file_summaries import FileSummarizer, FileSummary, LazyPart, LoadedPart
 from reorder.xarray.compat.patching import Original
 
 MIN_SUMMARIZED_FILE_COUNT = 128
@@ -203,7 +204,10 @@ class _RunJoiner:
 
 
 def _join_parts(parts: list[Any], axis: int) -> Any:
-    if type(parts[0]) is not LazyPart:
+    if not isinstance(parts[0], LazyPart | LoadedPart):
         return np.concatenate(parts, axis)
-    series = make_series([part.row for part in parts], axis)
-    return _create_array(series, join_grids([part.tiles for part in parts], axis), is_opened_variable=True)
+    tiles = join_grids([part.tiles for part in parts], axis)
+    if type(parts[0]) is LoadedPart:
+        values = np.concatenate([part.values for part in parts], axis)
+        return create_from_array(values, tuple(map(decode_chunks, tiles)))
+    return _create_array(make_series([part.row for part in parts], axis), tiles, is_opened_variable=True)
