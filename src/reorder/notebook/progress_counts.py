@@ -29,9 +29,7 @@ def measure_progress(entry: Entry) -> Progress:
     total = _count_tiles(entry.records, has_calls)  # entry.load also counts the stages that were fused.
     finished, reused = summary.tile_count, summary.reused_tile_count
     if has_calls:
-        finished = summary.call_count
-        passes = [item for item in entry.records[: entry.finished_stage_count] if not item.stage.is_upload]
-        reused -= _count_tiles(passes, False) - _count_tiles(passes, True)
+        finished, reused = summary.call_count, summary.reused_call_count
     unit = "items" if entry.origin and entry.origin.operation == MAP_OPERATION else "tasks"
     return Progress(
         total if entry.state >= EntryState.COMPLETE else min(finished, total), total, unit, reused

@@ -159,6 +159,8 @@ class LaunchSummary(Struct, frozen=True, array_like=True, gc=False):
     """The part of tile_count that belongs to per-tile stages."""
     stage_times: dict[int, PhaseTimes] | None = None
     """By stage index. See tree.MIN_REPORTED_SECONDS."""
+    reused_call_count: int = 0
+    """The part of reused_tile_count that belongs to per-tile stages."""
 
     def combine(self, other: "LaunchSummary") -> "LaunchSummary":
         return LaunchSummary(
@@ -177,6 +179,7 @@ class LaunchSummary(Struct, frozen=True, array_like=True, gc=False):
             other.stage_times
             if self.stage_times is None
             else _add_by_key(self.stage_times, other.stage_times),
+            self.reused_call_count + other.reused_call_count,
         )
 
 

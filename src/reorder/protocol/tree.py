@@ -215,6 +215,7 @@ class RetireTree:
                 summary.executor_seconds or seconds,
                 tile_count if is_per_tile else 0,
                 stage_times,
+                reused_tile_count if is_per_tile else 0,
             ),
         )
 

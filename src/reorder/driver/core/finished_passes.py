@@ -68,6 +68,7 @@ class FinishedPasses:
                 tile_count,
                 reused_tile_count=tile_count,
                 call_count=call_count,
+                reused_call_count=call_count,
             ),
             task_digests=bytearray(digests.tobytes()),
             outputs=[output for output in entry.outputs if output.key[1] < stage_count],
