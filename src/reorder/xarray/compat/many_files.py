@@ -15,6 +15,7 @@ import xarray as xr
 from xarray.namedarray.parallelcompat import guess_chunkmanager
 
 from reorder.array.core.array import Array
+from reorder.array.core.creation import asarray
 from reorder.array.core.lowering import create_array
 from reorder.driver.frontend.session import get_session
 from reorder.files.dataset_headers import FileHeaders, make_backend
@@ -22,7 +23,6 @@ from reorder.files.file_series import MIN_SERIES_LENGTH, gather_series, join_gri
 from reorder.files.posix.fingerprints import combine_clock_waits
 from reorder.primitives.expressions import Expression
 from reorder.protocol.grid import Grid, decode_chunks, encode_chunks, make_regular_chunks
-from reorder.xarray.chunked_arrays import create_from_array
 from reorder.xarray.compat.file_summaries import FileSummarizer, FileSummary, LazyPart, LoadedPart
 from reorder.xarray.compat.patching import Original
 
@@ -209,5 +209,5 @@ def _join_parts(parts: list[Any], axis: int) -> Any:
     tiles = join_grids([part.tiles for part in parts], axis)
     if type(parts[0]) is LoadedPart:
         values = np.concatenate([part.values for part in parts], axis)
-        return create_from_array(values, tuple(map(decode_chunks, tiles)))
+        return asarray(values, chunks=tuple(map(decode_chunks, tiles)))
     return _create_array(make_series([part.row for part in parts], axis), tiles, is_opened_variable=True)
