@@ -1,6 +1,7 @@
 """What the processes of a cluster read of an array that is only on disk, and that they detect corruption."""
 
 import time
+from unittest.mock import Mock
 
 import numpy as np
 import psutil
@@ -8,6 +9,7 @@ import pytest
 import zarr
 
 import reorder as ro
+from reorder.array.core import redistribution
 from tests.unit.storage_harness import corrupt_file
 
 pytestmark = pytest.mark.long
@@ -93,3 +95,29 @@ def test_shuffle_of_a_file_that_spills_reads_whole_pages(tmp_path):
         # The file, two readers per strip, and a checksum and a copy of each version make at most 7.
         assert count_read_bytes(cluster) - initial_bytes < 8 * values.nbytes
         np.testing.assert_array_equal(columns, values)
+
+
+def test_shuffle_in_strips_is_replayed_after_the_loss_of_a_node(tmp_path, monkeypatch):
+    values, path = np.random.default_rng(0).random((16, 1000, 1021), np.float32), tmp_path / "maps.zarr"
+    zarr.create_array(path, data=values, chunks=(4, 1000, 1021), compressors=None)
+    monkeypatch.setattr(
+        redistribution, "store_strips", store_strips := Mock(wraps=redistribution.store_strips)
+    )
+    options = {"nodes": 2, "hosts": 2, "executors_per_node": 1, "memory_limit": "80MiB"}
+    with ro.LocalCluster(**options) as cluster, ro.connect(cluster.address, mode="deferred"):
+        cluster.pause_node(1)  # It has tasks of the strips, so the launch cannot finish before the restart.
+        columns = ro.from_zarr(path).rechunk((-1, -1, 64))
+        assert store_strips.called
+        cluster.restart_node(1, wipe=True)
+        np.testing.assert_array_equal(columns, values)
+
+
+def test_repair_does_not_copy_a_corrupt_page(spilled):
+    """The only source is corrupt, so a repair that did not verify it would give both copies a wrong value."""
+    cluster, array = spilled
+    cluster.pause_node(0)
+    for path in cluster.node_directories[1].rglob("*.segment"):
+        corrupt_file(path, path.stat().st_size // 2)
+    cluster.restart_node(0, wipe=True)
+    with pytest.raises(ro.DataLostError):
+        array.max().item()

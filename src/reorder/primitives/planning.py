@@ -98,9 +98,17 @@ def plan_loop(
 
 
 def _rotate_loop(loop: Loop, cluster: ClusterShape, seed: int) -> Loop:
-    """Move each block by less than the gap to the next, which mostly keeps it on the same node."""
+    """Move each block by less than the gap to the next, which mostly keeps it on the same node.
+
+    Operands with different offsets exchange some blocks. So a loop stays if it gives each executor equally
+    many blocks, or so few that _avoid_overloaded_shards can move them to other nodes when that is needed.
+    """
     block_count = loop.placement.block_count
-    if (gap := cluster.shard_count // max(1, block_count)) < 2:
+    if block_count % cluster.executor_count == 0 or block_count <= min(
+        MAX_MOVED_BLOCKS, cluster.node_count // 2
+    ):
+        return loop
+    if (gap := cluster.shard_count // block_count) < 2:
         return loop
     # Multiples of the golden ratio are spread evenly, whatever the step between the seeds of a loop.
     offset = int(seed * 0.6180339887 % 1 * gap)
