@@ -1,5 +1,6 @@
 """A rechunked file of which only one copy fits is read once, and a result takes over its storage."""
 
+import time
 from unittest.mock import patch
 
 import numpy as np
@@ -246,3 +247,28 @@ def test_nodes_free_the_input_while_the_function_runs(tmp_path):
         series = series.map_blocks(increment_tile, dtype=float)
         assert series.sum().compute() == 4 * series.size
         assert (count_recomputed_tiles(client), client.get_stats()["bytes_cached"]) == (0, series.nbytes)
+
+
+def fill_corner_randomly(tile, block_id):
+    return tile + (np.random.random() if block_id == (0, 3, 3) else 0)
+
+
+def fill_corner_with_time(tile, block_id):
+    return tile + (time.time() if block_id == (0, 3, 3) else 0)
+
+
+def add_saved_offset(tile, path):
+    return tile + np.load(path)
+
+
+@pytest.mark.parametrize("function", [fill_corner_randomly, fill_corner_with_time, add_saved_offset])
+def test_result_that_fits_is_stored_if_its_function_may_not_repeat(shared_cluster, tmp_path, function):
+    np.save(path := tmp_path / "offset.npy", 1)
+    arguments = {"path": path} if function is add_saved_offset else {}
+    with connect_with_capacity(shared_cluster, 1.7) as client:
+        result = open_archive(tmp_path).rechunk(SERIES_CHUNKS).map_blocks(function, dtype=float, **arguments)
+        expected = result.compute()
+        np.save(path, 2)
+        assert ro.ones(int(0.9 * client.session.get_free_bytes()) // 8).persist().sum() > 0
+        assert client.get_stats()["bytes_cached"] == 0
+        np.testing.assert_array_equal(result, expected)

@@ -48,6 +48,10 @@ _IRREPRODUCIBLE_NAMES = frozenset(
     ["getpid", "getppid", "gethostname", "getfqdn", "uname", "get_ident", "now", "today", "utcnow"]
 )
 _SEEDING_NAMES = frozenset(["default_rng", "Generator", "Random", "RandomState", "seed"])
+_VARYING_NAMES = frozenset(
+    ["monotonic", "perf_counter", "random", "rvs", "sample", "time_ns", "urandom", "uuid1", "uuid4"]
+)
+_VARYING_MODULES = frozenset(["_random", "numpy.random", "random", "secrets", "sklearn", "time", "uuid"])
 _MUTATION_NAMES = frozenset(["setattr", "vars", "__dict__", "modules"])
 _RUNTIME_PACKAGES = frozenset(["__main__", "builtins", "cloudpickle", "reorder"])
 _EXTENSIBLE_CLASSES = {
@@ -100,6 +104,8 @@ class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
     """False if purity.is_self_contained proves that a task leaves nothing in its executor."""
     can_read_files: bool = False
     """Its launch waits also in deferred mode, as in deferral.py."""
+    can_vary: bool = False
+    """It names a clock or a source of random numbers, which only some of its tiles may use."""
 
     @property
     def packages(self) -> set[str]:
@@ -186,7 +192,7 @@ class Classifier:
         """Both are of the functions and classes that are pickled by name."""
         self._has_user_code = self._has_uninstalled_code = False
         self._has_attribute_store = self._is_irreproducible = self._can_cache_generator = False
-        self._names_file_operation = False
+        self._names_file_operation = self._can_vary = False
 
     def record_string(self, text: str) -> None:
         if "/" in text or "." in text:
@@ -225,6 +231,7 @@ class Classifier:
     def record_generator(self, generator: object) -> None:
         """Every distribution of SciPy holds a global generator, whose real use an executor detects."""
         self._is_irreproducible |= not is_global_generator(generator)
+        self._can_vary = True
 
     def record_handle(self) -> None:
         """The state of an object that a setup has created outlasts a task."""
@@ -273,6 +280,7 @@ class Classifier:
         self._hasher.update(manifest.code_digest.to_bytes(8))
         self._has_user_code |= manifest.has_user_code
         self._names_file_operation |= manifest.can_read_files
+        self._can_vary |= manifest.can_vary
 
     def make_manifest(
         self, function: object, has_user_modules: bool, sources: dict[str, ModuleSource]
@@ -291,6 +299,8 @@ class Classifier:
         packages = set(map(get_package_name, self._defining_module_names.union(self._module_names)))
         library_modules, platform_globals = self._list_library_uses()
         has_third_party = not sys.stdlib_module_names.issuperset(map(get_package_name, library_modules))
+        modules = [*self._defining_module_names, *self._module_names, *library_modules]
+        module_prefixes = {".".join(name.split(".")[:depth]) for name in modules for depth in (1, 2)}
         return CodeManifest(
             self._hasher.intdigest(),
             self._has_user_code or has_user_modules,
@@ -307,11 +317,8 @@ class Classifier:
             platform_globals,
             tuple(sorted(self.names | self._defined_names)) if has_third_party else (),
             not self.names.isdisjoint(ENVIRONMENT_NAMES),
-            can_read_files=bool(sources)
-            or self._names_file_operation
-            or not are_modules_deferred(
-                [*self._defining_module_names, *self._module_names, *library_modules]
-            ),
+            can_read_files=bool(sources) or self._names_file_operation or not are_modules_deferred(modules),
+            can_vary=self._can_vary or bool(self.names & _VARYING_NAMES or module_prefixes & _VARYING_MODULES),
             has_indirect_values=self.has_indirect_values,
             can_change_process=bool(sources) or not is_self_contained(function),
             has_untracked_file_access=has_untracked_file_access(

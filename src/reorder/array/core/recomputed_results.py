@@ -50,14 +50,17 @@ def choose_retention(
 ) -> Retention:
     """Decide for results of nbytes. This may wait until earlier launches have freed their storage."""
     session = cast(Session, launch.session)
+    manifest = kernel.get_manifest()
+    prefers_cache = any(has_rechunk(item.expression) for item in operands) and not (
+        # After an eviction, such a function could return other values, and the result would be lost.
+        manifest and (manifest.can_vary or manifest.can_read_files or manifest.has_untracked_file_access)
+    )
     # A loop of larger results would commit each one, and so copy it, in order to free the one before.
-    reads_rechunk = any(has_rechunk(item.expression) for item in operands)
-    max_fraction = 1 / WORKING_SET_FACTOR if reads_rechunk else MAX_STORED_FRACTION
+    max_fraction = 1 / WORKING_SET_FACTOR if prefers_cache else MAX_STORED_FRACTION
     if nbytes <= max_fraction * session.get_free_bytes():
         return Retention.VALUES
     if nbytes < MIN_RESULT_DIGESTS * DIGEST_DTYPE.itemsize * count_tiles(tiles):
         return Retention.VALUES
-    manifest = kernel.get_manifest()
     if launch.properties.has_side_effects or (manifest and manifest.is_irreproducible):
         cause = "has side_effects=True" if launch.properties.has_side_effects else "is irreproducible"
         launch.refusal_reason = f"The function {cause}, so {UNREPEATABLE_ADVICE}"
