@@ -15,8 +15,10 @@ from reorder.demo.job import run_job
 from reorder.demo.runner import time_job
 from reorder.demo.verification import Outputs, compute_expected_outputs, verify_outputs
 from reorder.demo.xarray_job import run_xarray_job
+from reorder.driver.frontend import cache_planning
 from reorder.driver.frontend.result_cache import ResultCache
 from reorder.primitives.expressions import get_read_grid
+from reorder.primitives.stage import group_reads
 from tests.array_support import assert_same, make_values
 from tests.capacity_support import (
     SERIES_CHUNKS,
@@ -272,3 +274,25 @@ def test_result_that_fits_is_stored_if_its_function_may_not_repeat(shared_cluste
         assert ro.ones(int(0.9 * client.session.get_free_bytes()) // 8).persist().sum() > 0
         assert client.get_stats()["bytes_cached"] == 0
         np.testing.assert_array_equal(result, expected)
+
+
+def find_blocks(stage, block, version):
+    return {key[1] for key in group_reads(stage.get_block_reads(block)) if key[0] == version.id}
+
+
+@pytest.mark.parametrize("boundary", ["nearest", {1: "nearest", 2: "periodic"}, "periodic"])
+def test_release_waits_for_all_readers_of_its_block_and_for_few_others(client, tmp_path, boundary):
+    values = make_values((24, 24, 20))
+    series = open_uncompressed(tmp_path, values=values).rechunk((-1, 8, 1))
+    with patch.object(cache_planning, "plan_release", wraps=cache_planning.plan_release) as plan_release:
+        overlap_tiles(series, boundary)
+    stage = plan_release.call_args.args[0]
+    for release in cache_planning.plan_release(*plan_release.call_args.args).stages:
+        inputs = [
+            find_blocks(stage, task, release.released) for task in range(stage.loop.placement.block_count)
+        ]
+        assert len(inputs) >= 30
+        for block in range(release.loop.placement.block_count):
+            awaited = find_blocks(release, block, stage.outputs[0].version)
+            assert awaited >= {task for task, blocks in enumerate(inputs) if block in blocks}
+            assert len(awaited) <= 3 * 7

@@ -318,7 +318,8 @@ class Classifier:
             tuple(sorted(self.names | self._defined_names)) if has_third_party else (),
             not self.names.isdisjoint(ENVIRONMENT_NAMES),
             can_read_files=bool(sources) or self._names_file_operation or not are_modules_deferred(modules),
-            can_vary=self._can_vary or bool(self.names & _VARYING_NAMES or module_prefixes & _VARYING_MODULES),
+            can_vary=self._can_vary
+            or bool(self.names & _VARYING_NAMES or module_prefixes & _VARYING_MODULES),
             has_indirect_values=self.has_indirect_values,
             can_change_process=bool(sources) or not is_self_contained(function),
             has_untracked_file_access=has_untracked_file_access(

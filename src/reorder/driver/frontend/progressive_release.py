@@ -5,12 +5,14 @@ See journal/decisions/cached-rechunks.md.
 """
 
 from collections.abc import Hashable, Sequence
+from itertools import product
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from reorder.driver.core.limits import USABLE_STORAGE_FRACTION
+from reorder.primitives.buffers import make_region_view
 from reorder.primitives.expressions import Expression, Reads, Stored, collect_reads
 from reorder.primitives.shared_reads import get_loop_box
 from reorder.primitives.stage import AxisMap, Loop, Operand, Stage
@@ -66,6 +68,11 @@ class _ReaderRanges(NamedTuple):
     version_axis: int
     starts: _Indices
     stops: _Indices
+    includes_edges: bool
+    """The first and the last tasks of loop_axis may read it too, as with a periodic boundary."""
+
+    def count_readers(self) -> float:
+        return float((self.stops - self.starts).mean()) + 2 * self.includes_edges
 
 
 class ReleasePlan(NamedTuple):
@@ -111,10 +118,11 @@ def _find_reader_ranges(version: Version, slab_reads: dict[int, list[Reads]]) ->
     for loop_axis, slabs in slab_reads.items():
         regions = [[region for item, region in reads if item is version] for reads in slabs]
         candidates = [
-            _ReaderRanges(loop_axis, axis, *_bound_readers(version, axis, regions))
+            _ReaderRanges(loop_axis, axis, *_bound_readers(version, axis, items), includes_edges)
+            for items, includes_edges in ((regions, False), ([[], *regions[1:-1], []], True))
             for axis in range(len(version.shape))
         ]
-        result.append(min(candidates, key=lambda item: (item.stops - item.starts).mean()))
+        result.append(min(candidates, key=_ReaderRanges.count_readers))
     return result
 
 
@@ -134,19 +142,28 @@ def _bound_readers(version: Version, axis: int, regions: list[list[Region]]) -> 
 def _make_release_stage(stage: Stage, version: Version, ranges: list[_ReaderRanges]) -> Stage:
     """Return the stage whose task for each block of version waits for the results of all of its readers."""
     marker, by_loop_axis = stage.outputs[0], {item.loop_axis: item for item in ranges}
-    axes: list[AxisMap | None] = []
+    choices: list[list[tuple[tuple[int, int], AxisMap | None]]] = []
     for axis_map, chunks in zip(marker.axes, marker.version.blocks, strict=True):
+        length = get_bounds(chunks)[-1]
         if axis_map is None or (item := by_loop_axis.get(axis_map.loop_axis)) is None:
-            axes.append(None)
+            choices.append([((0, length), None)])
             continue
         bounds = np.asarray(get_bounds(chunks))
         cuts = np.array([0, *bounds[item.starts[1:]], bounds[-1]])
         # One element of the last reader's block suffices.
         after = max(0, int((bounds[item.stops - 1] + 1 - cuts[1:]).max()))
-        axes.append(AxisMap(item.version_axis, encode_chunks(np.diff(cuts).tolist()), 0, after))
+        readers = AxisMap(item.version_axis, encode_chunks(np.diff(cuts).tolist()), 0, after)
+        edges = [((0, 1), None), ((length - 1, length), None)] if item.includes_edges else []
+        choices.append([((0, length), readers), *edges])
     blocks = tuple([make_regular_chunks(count, 1) for count in version.block_counts])
-    operand = Operand(Stored(marker.version), tuple(axes))
-    return Stage(Loop(blocks, blocks, version.placement), (operand,), (), released=version)
+    operands = [
+        Operand(
+            make_region_view(Stored(marker.version), tuple([span for span, _ in choice])),
+            tuple([axis_map for _, axis_map in choice]),
+        )
+        for choice in product(*choices)
+    ]
+    return Stage(Loop(blocks, blocks, version.placement), tuple(operands), (), released=version)
 
 
 def _estimate_peak_bytes(stage: Stage, ranges: dict[Version, list[_ReaderRanges]], view: View) -> int:
@@ -178,7 +195,11 @@ def _find_last_steps(end_steps: _Indices, version: Version, ranges: list[_Reader
     """Return, for each block of version, the latest of the end_steps of its readers."""
     block_indices = np.indices(version.block_counts).reshape(len(version.shape), -1)
     key = [np.zeros(block_indices.shape[1], np.intp)] * end_steps.ndim
-    for loop_axis, version_axis, starts, stops in ranges:
+    for loop_axis, version_axis, starts, stops, includes_edges in ranges:
+        if includes_edges:
+            end_steps = np.maximum(
+                end_steps, end_steps.take([0, -1], loop_axis).max(loop_axis, keepdims=True)
+            )
         if len(set(starts)) == len(set(stops)) == 1:
             end_steps = end_steps.max(loop_axis, keepdims=True)
             continue

@@ -2,6 +2,9 @@
 
 from collections import deque
 from collections.abc import Iterator, Sequence
+from heapq import merge
+from itertools import pairwise
+from operator import itemgetter
 
 from reorder.node.context import EpochContext
 from reorder.node.scheduling.launch import NodeLaunch
@@ -16,12 +19,22 @@ from reorder.protocol.identifiers import SequenceNumber
 from reorder.protocol.messages import TaskKey
 
 
-def _order_stages(stages: Sequence[Stage]) -> list[int]:
-    """Put release stages before the stage that they follow, so that they free blocks while that runs."""
-    indices: list[int] = []
-    for index, stage in enumerate(stages):
-        indices.insert(index - (stage.released is not None), index)
-    return indices
+def _order_blocks(context: EpochContext, stages: Sequence[Stage]) -> Iterator[tuple[int, int]]:
+    """Yield the stage index and the block of each task of this node.
+
+    Release stages are interleaved with the stage that they follow, so that they free blocks while that runs,
+    and so that few of their tasks wait at a time.
+    """
+
+    def iterate_blocks(index: int) -> Iterator[tuple[float, int, int]]:
+        blocks = context.get_blocks(stages[index].loop.placement)[0]
+        return ((rank / len(blocks), index, block) for rank, block in enumerate(blocks))
+
+    starts = [index for index, stage in enumerate(stages) if stage.released is None]
+    for start, stop in pairwise([*starts, len(stages)]):
+        iterators = map(iterate_blocks, [*range(start + 1, stop), start])
+        for _, index, block in merge(*iterators, key=itemgetter(0)):
+            yield index, block
 
 
 class LaunchBacklog:
@@ -79,16 +92,12 @@ class LaunchBacklog:
             self._context.tree.launches.finish_command(launch.sequence)
 
     def _enumerate_tasks(self, launch: NodeLaunch) -> Iterator[PrimaryTask]:
-        stages = launch.descriptor.stages
-        for stage_index in _order_stages(stages):
-            for block in self._context.get_blocks(stages[stage_index].loop.placement)[0]:
-                task = create_primary_task(launch, stage_index, block)
-                if launch.limit is None or task.key <= launch.limit:
-                    yield task
-                elif type(task) is ReleaseTask:
-                    break
-                else:
-                    return
+        for stage_index, block in _order_blocks(self._context, launch.descriptor.stages):
+            task = create_primary_task(launch, stage_index, block)
+            if launch.limit is None or task.key <= launch.limit:
+                yield task
+            elif type(task) is not ReleaseTask:
+                return
 
     def _share_backup_blocks(self, launch: NodeLaunch) -> None:
         """Give the untouched blocks of a partial write their new name here too, so no cut copies them."""

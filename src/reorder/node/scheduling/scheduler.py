@@ -91,6 +91,8 @@ from reorder.storage.interface import StorageFullError, Store
 ADMITTED_TASKS_PER_EXECUTOR = 64
 READY_TASKS_PER_EXECUTOR = 2
 """Admission pauses at this many, because no task is issued while thousands are admitted."""
+RELEASE_TASKS_PER_TICK = 2048
+"""No other limit applies to them, and the node sends no heartbeat while it admits tasks."""
 FETCH_FRACTION = 0.25
 """Share of the arena that remote inputs of admitted tasks may take."""
 _SUCCESS = TaskStatus.SUCCESS
@@ -123,7 +125,7 @@ class Scheduler:
         self._max_ready = max(MAX_AFFINITY_TASKS, READY_TASKS_PER_EXECUTOR * member.executor_count)
         self._max_fetch_bytes = FETCH_FRACTION * member.memory_bytes
         self._payloads: dict[bytes, bytes] = {}
-        self._squash_count = 0
+        self._squash_count = self._admitted_release_count = 0
         self._view: View | None = None
         self._barrier_sequences: list[SequenceNumber] = []
         """Of the StopEffects commands that wait for tasks to end."""
@@ -202,6 +204,7 @@ class Scheduler:
             case ExecutorExited():
                 self._handle_exit(self.issue.vacate_slot(event.slot), event)
             case Tick():
+                self._admitted_release_count = 0
                 self._handle_tick(event)
             case _:
                 assert_never(event)
@@ -276,7 +279,9 @@ class Scheduler:
     # From admission to issue
 
     def _can_admit(self, task: Task) -> bool:
-        if not (count := len(self._table.tasks) - self._table.release_count) or type(task) is ReleaseTask:
+        if type(task) is ReleaseTask:
+            return self._admitted_release_count < RELEASE_TASKS_PER_TICK
+        if not (count := len(self._table.tasks) - self._table.release_count):
             return True
         has_backlog = self.issue.get_oldest_task() is not None and len(self.issue.ready) > self._max_ready
         # A ReleaseTask frees its block only once every task before it has been admitted.
@@ -285,6 +290,7 @@ class Scheduler:
         return count < self._max_admitted and self._resolver.fetched_bytes <= self._max_fetch_bytes
 
     def _admit_task(self, task: Task) -> None:
+        self._admitted_release_count += type(task) is ReleaseTask
         self._table.open_task(task)
         if not (task.launch.command.resumed_ids and self._resume_task(task)):
             self._request_inputs(task)
