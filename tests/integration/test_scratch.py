@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 import time
+from functools import partial
 
 import numpy as np
 import pytest
@@ -12,6 +13,7 @@ import zarr
 import reorder as ro
 from reorder.driver.frontend.scratch_collector import ScratchCollector
 from reorder.primitives import shuffle_levels
+from reorder.primitives.scratch_arrays import ScratchArray
 from tests.capacity_support import (
     SERIES_CHUNKS,
     VALUES,
@@ -131,6 +133,30 @@ def test_task_error_is_raised_at_its_line_and_leaves_no_object(client, tmp_path,
     assert [item.error_type for item in fault.find_failures()] == ["KeyError"] * 2
     with pytest.raises(KeyError):
         fault.rerun_task()
+
+
+def write_block_slowly(array, *arguments):
+    time.sleep(0.15)
+    array.write_block(*arguments)
+
+
+def test_find_failures_repeats_slow_writes_of_deleted_objects(shared_cluster, tmp_path, monkeypatch):
+    """The nodes keep the results of slow tasks."""
+
+    def fail_in_corner(lanes):
+        if VALUES[0, 0, 0] in lanes[..., 0]:
+            raise KeyError("corner")
+        return lanes
+
+    monkeypatch.setattr(ScratchArray, "write_block", property(lambda self: partial(write_block_slowly, self)))
+    with connect_with_scratch(shared_cluster, tmp_path):
+        array = open_archive(tmp_path)
+        with pytest.raises(KeyError) as raised:
+            ro.apply_gufunc(
+                fail_in_corner, "(t)->(t)", array, axis=0, output_dtypes=float, allow_rechunk=True
+            )
+        wait_until(lambda: not list_scratch_arrays(tmp_path))
+        assert [item.error_type for item in ro.get_fault(raised.value).find_failures()] == ["KeyError"]
 
 
 @pytest.mark.parametrize(

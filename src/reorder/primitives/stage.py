@@ -103,6 +103,8 @@ class Stage(Struct, array_like=True, gc=False):
     """A temporary with the placement of loop. Once its operands exist, each task frees its block of it."""
     is_confined: bool = False
     """Run confined even in a launch that may have effects."""
+    writes_scratch: bool = False
+    """Its outputs only mark objects in scratch, which are deleted if the launch fails."""
 
     @property
     def is_upload(self) -> bool:

@@ -223,7 +223,7 @@ class ScratchPlanner(PassPlanner):
         kernel = pack_importable(partial(array.write_block, first_block))
         operand = Operand(Stored(version), make_identity_axes(len(loop.tiles)))
         writer = Stage(loop, (operand,), (marker,), WriterPayload(kernel.data) if is_result else kernel)
-        writer.takes_context = True
+        writer.takes_context = writer.writes_scratch = True
         self._append_stage(writer, None)
         self._append_stage(
             Stage(loop, (Operand(Stored(marker.version), marker.axes),), (), released=version), None

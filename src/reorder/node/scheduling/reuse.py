@@ -34,7 +34,9 @@ MAX_KEPT_OUTPUT_BYTES = 16 << 20
 
 def can_reuse_task(task: Task) -> bool:
     """A built-in writer runs again, because its files are not part of its result."""
-    return bool(task.stage.outputs) and (task.stage.per_tile or not task.launch.command.side_effects)
+    stage = task.stage
+    is_writer = stage.writes_scratch or (task.launch.command.side_effects and not stage.per_tile)
+    return bool(stage.outputs) and not is_writer
 
 
 class KeptResult(Struct, eq=False):
