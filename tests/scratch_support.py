@@ -26,3 +26,8 @@ def connect_with_scratch(cluster, directory, archive_multiple=0.25, **settings):
         cluster, archive_multiple, scratch=directory / "scratch", **settings
     ) as client:
         yield client
+
+
+def collect_scratch(client):
+    """Run a collection now, instead of at the next poll."""
+    client.session.scratch._collector.wait_for_collection()

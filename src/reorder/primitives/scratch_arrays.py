@@ -5,7 +5,7 @@ bytes, so no late task can change a value. See journal/decisions/scratch.md.
 """
 
 import errno
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -203,6 +203,10 @@ class ScratchArray:
 
 def iterate_scratch_sources(expression: Expression) -> Iterator[Source]:
     return (leaf for leaf in iterate_leaves(expression) if type(leaf) is Source and leaf.scratch_name)
+
+
+def find_scratch_names(expressions: Iterable[Expression]) -> set[str]:
+    return {source.scratch_name for item in expressions for source in iterate_scratch_sources(item)}
 
 
 def reads_scratch(expression: Expression) -> bool:

@@ -1,5 +1,6 @@
 """What a Fault keeps of its launch: enough to locate any task, to read its inputs and to run it again."""
 
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -12,7 +13,7 @@ from reorder.errors import DiscardedArrayError
 from reorder.primitives.buffers import make_region_view
 from reorder.primitives.expressions import Expression, Literal, Stored
 from reorder.primitives.payload import pack_importable
-from reorder.primitives.scratch_arrays import WriterPayload, skip_write
+from reorder.primitives.scratch_arrays import WriterPayload, find_scratch_names, skip_write
 from reorder.primitives.stage import Operand, Stage, make_identity_axes, map_tile_ranges
 from reorder.protocol.grid import Region, get_chunk_counts, get_grid_shape, merge_regions, unravel_index
 from reorder.protocol.version import Version
@@ -109,6 +110,13 @@ class FailedLaunch:
             for item in self._operands
             if item.expression.dtype != ANCHOR_DTYPE
         ]
+
+    def find_scratch_inputs(self) -> set[str]:
+        """Return the names of the arrays in scratch that the arguments of the failed stage read."""
+        expressions = [item.expression for item in self._operands]
+        with suppress(DiscardedArrayError):
+            expressions = list(map(self._inline_temporaries, expressions))
+        return find_scratch_names(expressions)
 
     def get_standalone_stage(self) -> Stage:
         """Return the failed stage with operands that do not depend on the earlier stages."""

@@ -19,8 +19,9 @@ from reorder.driver.frontend.atomic import Step, apply_steps
 from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.registers import PUBLISHED_PREFIX, Retention
 from reorder.driver.launch import Origin, Register
-from reorder.errors import SourceChangedError
+from reorder.errors import DiscardedArrayError, SourceChangedError
 from reorder.primitives.expressions import Expression
+from reorder.primitives.scratch_arrays import find_scratch_names
 from reorder.protocol.grid import Region, get_region_slices
 from reorder.user_code.user_modules import is_installed_module
 
@@ -45,6 +46,8 @@ class FaultSession(Protocol):
     def get_client_rank(self, register: Register) -> int: ...
 
     def collect_drops(self) -> None: ...
+
+    def get_registers(self) -> list[Register]: ...
 
     def read_region(self, expression: Expression, region: Region) -> NDArray[Any]: ...
 
@@ -86,8 +89,8 @@ class Fault:
     def inputs(self) -> tuple[NDArray[Any], ...]:
         """The failing task's inputs as NumPy arrays. Read them before you overwrite their arrays."""
         if self._inputs is None and self._task is not None and self._session is not None:
-            launch, tile = self._task
-            self._inputs = tuple(self._session.read_region(*item) for item in launch.get_input_regions(tile))
+            session, launch, tile = self._get_task()
+            self._inputs = tuple(session.read_region(*item) for item in launch.get_input_regions(tile))
         return self._inputs or ()
 
     @property
@@ -131,13 +134,20 @@ class Fault:
     def _get_task(self) -> tuple[FaultSession, FailedLaunch, int]:
         if self._session is None or self._task is None:
             raise ValueError("the fault has no task: no task failed, or this is a copy of an earlier fault")
+        if names := self._task[0].find_scratch_inputs():
+            values = filter(None, (register.value for register in self._session.get_registers()))
+            if not names <= find_scratch_names(value.expression for value in values):
+                raise DiscardedArrayError("an input of the launch in scratch has been overwritten or dropped")
         return self._session, *self._task
 
     def _pin_inputs(self, launch: FailedLaunch) -> None:
         """In a notebook the rerun's traceback replaces the one that keeps the launch's temporaries alive."""
         inputs = {version for record in launch.records for version in record.inputs}
+        names = launch.find_scratch_inputs()
         for register in self._get_registers():
-            if register.value and not inputs.isdisjoint(register.value.versions):
+            if (value := register.value) and (
+                not inputs.isdisjoint(value.versions) or names & find_scratch_names([value.expression])
+            ):
                 self._retention.registers.append(register)
 
     def release(self) -> None:

@@ -1,7 +1,8 @@
 """Deletes the arrays in scratch that no commit, snapshot or uncommitted launch refers to.
 
 The name of an array begins with the epoch in which its client attached. A client ignores later epochs, so one
-that has been replaced, and does not know it yet, cannot delete the arrays of its successor.
+that has been replaced, and does not know it yet, cannot delete the arrays of its successor. The name
+ends with the cluster's history id, because a restored copy has the prefix of its original, which may run.
 """
 
 import logging
@@ -20,7 +21,7 @@ from reorder.driver.core.machine import DriverCore
 from reorder.driver.entry import Entry
 from reorder.driver.launch import Value
 from reorder.primitives.block_store import BlockStore
-from reorder.primitives.scratch_arrays import iterate_scratch_sources
+from reorder.primitives.scratch_arrays import find_scratch_names
 
 POLL_SECONDS = 0.25
 LATE_WRITE_SECONDS = 2.0
@@ -49,15 +50,16 @@ class _References(NamedTuple):
         stages = (record.stage for entry in self.entries for record in entry.records)
         operands = (operand for stage in stages for operand in stage.operands)
         expressions = chain((item.expression for item in values), (item.expression for item in operands))
-        return {source.scratch_name for item in expressions for source in iterate_scratch_sources(item)}
+        return find_scratch_names(expressions)
 
 
 class ScratchCollector:
     def __init__(self, channel: Channel, core: DriverCore, stores: list[BlockStore], prefix: str) -> None:
         """The arrays of the cluster are below prefix in each of stores."""
-        assert channel.view is not None
+        assert channel.view is not None and core.link.history_id is not None
         self._channel, self._core, self._stores, self._prefix = channel, core, stores, prefix
         self._epoch = channel.view.epoch
+        self._history_id = core.link.history_id
         self._names: set[str] = set()
         """The arrays that may have objects."""
         self._pinned_names: set[str] = set()
@@ -74,7 +76,7 @@ class ScratchCollector:
 
     def create_name(self) -> str:
         """Return the name of a new array, which is safe from deletion until unpin_names."""
-        self._pinned_names.add(name := f"{self._epoch}-{secrets.token_hex(12)}")
+        self._pinned_names.add(name := f"{self._epoch}-{secrets.token_hex(12)}-{self._history_id}")
         self._names.add(name)
         self._is_settled = False
         return name
@@ -146,8 +148,10 @@ class ScratchCollector:
                 self._listing_time = time.monotonic() + LATE_WRITE_SECONDS
 
     def _is_own_name(self, name: str) -> bool:
-        epoch = name.partition("-")[0]
-        return epoch.isdecimal() and int(epoch) <= self._epoch
+        """The probe of a connecting client has no history id."""
+        epoch, _, remainder = name.partition("-")
+        history_id = remainder.partition("-")[2]
+        return epoch.isdecimal() and int(epoch) <= self._epoch and history_id in ("", self._history_id)
 
     def close(self) -> None:
         """Delete what the last commit has dropped. Call this while the channel is still open."""
