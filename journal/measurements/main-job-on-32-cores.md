@@ -1,5 +1,7 @@
 # The main job on 32 cores
 
+A measured roofline and later figures are in [main-job-on-two-hosts.md](main-job-on-two-hosts.md).
+
 ## Problem
 
 M6 took 4.5 s against 5.6 s for pipelined Dask, and the aim is half of Dask's time. With shared memory the job took 4.2 s, so the
