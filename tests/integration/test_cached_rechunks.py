@@ -28,6 +28,7 @@ from tests.capacity_support import (
     count_recomputed_tiles,
     open_archive,
 )
+from tests.random_rechunk_programs import compare_random_program
 from tests.support import mark_long_seeds, wait_until
 
 
@@ -217,6 +218,11 @@ def test_program_has_the_same_bits_with_and_without_the_cache(shared_cluster, tm
         uncached_results = run_random_program(shared_cluster, tmp_path / "uncached", seed, capacity)
     np.testing.assert_array_equal(results, uncached_results)
     np.testing.assert_allclose(results, run_random_program(shared_cluster, tmp_path, seed, 100), 1e-7, 1e-7)
+
+
+@pytest.mark.parametrize("seed", mark_long_seeds([1, 0, 5], 1))
+def test_random_program_with_errors_and_aliases_equals_numpy(shared_cluster, tmp_path, seed):
+    compare_random_program(shared_cluster, tmp_path, seed)
 
 
 @pytest.mark.long
