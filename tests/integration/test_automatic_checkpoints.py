@@ -1,9 +1,10 @@
 """Clusters with checkpoint=url."""
 
+import shutil
 import subprocess
 import sys
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import numpy as np
 import pytest
@@ -14,6 +15,8 @@ from reorder.deploy.checkpointing import STANDBY_DRIVER_PREFIX
 from reorder.files.checkpoints.catalog import read_catalog, read_manifest
 from reorder.files.object_store.block_store import open_block_store
 from reorder.xarray import automatic_checkpoints
+from tests.capacity_support import SERIES_CHUNKS, VALUES, open_archive
+from tests.scratch_support import connect_with_scratch, list_scratch_arrays
 from tests.support import wait_until
 
 pytestmark = pytest.mark.long
@@ -153,10 +156,12 @@ def test_client_waits_for_the_standby(tmp_path, caplog):
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
             process.stdout.readline()
             assert cluster.get_status().driver.startswith(STANDBY_DRIVER_PREFIX)
-            caplog.handler.addFilter(lambda record: process.stdin.close() or True)
-            with ro.connect(cluster):
-                assert "Waiting for the cluster to finish a checkpoint" in caplog.text
-            caplog.handler.filters.clear()
+            caplog.handler.addFilter(lambda record: "Waiting" not in record.msg or not process.stdin.close())
+            try:
+                with ro.connect(cluster):
+                    assert "Waiting for the cluster to finish a checkpoint" in caplog.text
+            finally:
+                caplog.handler.filters.clear()
 
 
 def test_loss_names_the_latest_checkpoint_and_does_not_supersede_it(tmp_path):
@@ -199,3 +204,77 @@ def test_name_is_resumed_after_a_crash_of_a_cluster_with_a_data_directory(tmp_pa
             with pytest.raises(ro.DataLostError, match="latest checkpoint is number 1 "):
                 np.asarray(client.get_published("x"))
             np.testing.assert_array_equal(client.get_published("x"), expected)
+
+
+def test_failed_checkpoint_is_repeated_before_the_interval_has_passed(tmp_path, monkeypatch):
+    monkeypatch.setattr(automatic_checkpoints, "RETRY_SECONDS", 0.1)
+    monkeypatch.setattr(automatic_checkpoints, "MAX_TIME_FRACTION", float("inf"))
+    with connect_to_new_cluster(tmp_path) as client:
+        (tmp_path / "objects").write_text("not a directory")
+        client.publish("x", ro.arange(4))
+        assert list_latest_names(tmp_path) is None
+        (tmp_path / "objects").unlink()
+        wait_until(lambda: list_latest_names(tmp_path) == ["x"])
+
+
+def test_earlier_publication_does_not_supersede_the_checkpoint_of_another_cluster(tmp_path, caplog):
+    with start_cluster(tmp_path, nodes=1) as cluster:
+        with ro.connect(cluster) as client:
+            client.publish("x", ro.full(3, 1))
+            client.publish("x", ro.full(3, 2))
+            with connect_to_new_cluster(tmp_path, nodes=1) as successor:
+                successor.publish("x", ro.full(3, 3))
+        assert "another cluster has since written checkpoint number 2" in caplog.text
+        with ro.connect(cluster) as client:
+            assert int(ro.restore(tmp_path)["x"][0]) == 3
+            client.publish("x", ro.full(3, 4))
+            wait_until(lambda: int(ro.restore(tmp_path)["x"][0]) == 4)
+
+
+def test_damaged_resumed_array_does_not_prevent_the_checkpoints_of_other_names(tmp_path, caplog, monkeypatch):
+    monkeypatch.setattr(automatic_checkpoints, "MAX_TIME_FRACTION", float("inf"))
+    with connect_to_new_cluster(tmp_path, nodes=1) as client:
+        client.publish("damaged", ro.random.default_rng(0).random(1000))
+    (path := max(tmp_path.glob("objects/*/*"), key=lambda path: path.stat().st_size)).unlink()
+    with connect_to_new_cluster(tmp_path, nodes=1, interval=0) as client:
+        for step in range(3):
+            client.publish("x", ro.full(3, step))
+        assert len(list_numbers(tmp_path)) == 4  # Nothing is pruned.
+        assert f"{path} is missing" in caplog.text
+        restored = ro.restore(tmp_path)
+        assert int(restored["x"][0]) == 2
+        with pytest.raises(ro.CorruptSourceError, match=f"{path} is missing"):
+            np.asarray(restored["damaged"])
+
+
+def test_publish_raises_if_the_wall_time_ends_its_checkpoint(tmp_path, monkeypatch):
+    write_arrays = automatic_checkpoints.write_arrays
+    with start_cluster(tmp_path) as cluster:
+        client = ro.connect(cluster, recovery_timeout=5)
+
+        def kill_nodes_and_write(*arguments, **options):
+            cluster.launcher.kill_servers([item.node_id for item in client.session.channel.view.members])
+            return write_arrays(*arguments, **options)
+
+        try:
+            client.publish("first", x := ro.arange(4, chunks=2))
+            monkeypatch.setattr(automatic_checkpoints, "write_arrays", kill_nodes_and_write)
+            monkeypatch.setattr(automatic_checkpoints, "find_deadline", lambda *_: time.time() + 15)
+            monkeypatch.setattr(client._checkpointer, "_cancel_near_deadline", lambda: None)
+            with pytest.raises(ro.NodeLostError, match="latest checkpoint is number 1 "):
+                client.publish("second", x + 1)
+        finally:
+            with suppress(ro.NodeLostError):
+                client.close()
+    assert list_latest_names(tmp_path) == ["first"]
+
+
+def test_published_array_in_scratch_is_resumed_without_scratch(tmp_path):
+    with start_cluster(tmp_path / "store") as cluster, connect_with_scratch(cluster, tmp_path) as client:
+        client.publish("series", series := open_archive(tmp_path).rechunk(SERIES_CHUNKS))
+        assert list_scratch_arrays(tmp_path)
+        client.publish("doubled", 2 * series)
+    for name in ("archive", "scratch"):
+        shutil.rmtree(tmp_path / name, ignore_errors=True)
+    with connect_to_new_cluster(tmp_path / "store", nodes=1) as client:
+        np.testing.assert_array_equal(client.get_published("doubled"), 2 * VALUES)

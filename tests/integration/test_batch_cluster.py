@@ -392,6 +392,7 @@ def test_durable_sync_with_a_checkpoint_outlasts_the_jobs(start_cluster, schedul
         client.sync(durable=True)
         scheduler.end_jobs(scheduler.get_jobs(), signal_number=signal.SIGKILL)
         wait_until(lambda: all(job.phase.value == "ended" for job in cluster.get_jobs()))
+        wait_until(lambda: client.get_stats()["node_count"] == 0)
         cluster.scale(2)
         cluster.wait_for_nodes()
         wait_until(lambda: client.get_stats()["node_count"] == 2)

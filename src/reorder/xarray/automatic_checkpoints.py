@@ -1,5 +1,6 @@
 """Resumes the published names of a cluster with checkpoint=url, and writes them when they have changed."""
 
+import copy
 import logging
 import os
 import socket
@@ -43,10 +44,14 @@ POLL_SECONDS = 0.5
 MAX_TIME_FRACTION = 0.1
 """Of the time between two periodic checkpoints, that the first may have taken."""
 RETRY_SECONDS = 5.0
-"""After a failure, also near the deadline."""
+"""After a failure. MAX_TIME_FRACTION applies too, except near the deadline."""
 DURABLE_DIRECTORY = "durable"
 
 _logger = logging.getLogger("reorder.checkpoint")
+
+
+class _SupersededError(ClusterError):
+    """Another cluster has written a checkpoint after the last publication of this one."""
 
 
 class Checkpointer:
@@ -60,6 +65,9 @@ class Checkpointer:
         self._cluster_id = "cluster-" + blake2b(self._certificate.encode(), digest_size=8).hexdigest()
         self._digest_cache: tuple[list[tuple[str, Value]], dict[str, str]] = [], {}
         self._due_time = self._retry_time = -inf
+        self._publication_time = -inf
+        """The Unix time of this client's last publish or unpublish."""
+        self._deadline_error: ClusterError | None = None
         self._is_writing = self._has_deleted_ended_clusters = False
         self._restored_state = (0, 0)
         """The epoch of the last lost shard, and the loss_count, that restore_lost_names has handled."""
@@ -169,7 +177,7 @@ class Checkpointer:
                 self._cancel_near_deadline()
             return False
         try:
-            self.write_if_due()
+            self._write_due_changes()
         finally:
             self._session.lock.release()
         return True
@@ -213,7 +221,16 @@ class Checkpointer:
         return True
 
     def write_if_due(self) -> None:
-        """Call this after a change of the published names."""
+        """Call this after a change of the published names. It raises if the wall time has ended the write."""
+        self._publication_time = time.time()
+        if self._retry_time == inf:
+            self._retry_time = -inf
+        self._write_due_changes()
+        error, self._deadline_error = self._deadline_error, None
+        if error is not None:
+            raise error
+
+    def _write_due_changes(self) -> None:
         with self._session.lock:
             if not self._is_closed.is_set() and self._is_due() and self._commit_program():
                 self.write_changes()
@@ -222,13 +239,20 @@ class Checkpointer:
         """The next cluster resumes an automatic checkpoint, which must not be older than one at its url."""
         if open_block_store(url, options).url == self.store.url:
             self._due_time = self._retry_time = -inf
-            self.write_if_due()
+            self._write_due_changes()
 
     def write_changes(self) -> bool:
         """Return False after a failure, which is logged. The program's launches must have committed."""
+        is_last, self._deadline_error = self._is_deadline_near(lead_count=2), None
         try:
             self._write_names()
+        except _SupersededError as error:
+            self._retry_time, self._session.checkpoint_error = inf, str(error)
+            _logger.warning("%s", error)
+            return False
         except Exception as error:
+            if is_last and isinstance(error, ClusterError):
+                self._deadline_error = copy.copy(error)  # Its traceback would keep arrays alive.
             self._report_failure(error)
             return False
         return True
@@ -240,8 +264,9 @@ class Checkpointer:
                 return
             self.restore_lost_names()
             digests = self._compute_digests()
-            start_time, self._is_writing = time.monotonic(), True
+            start_time, self._is_writing, interval = time.monotonic(), True, 0.0
             try:
+                self._check_other_clusters()
                 values = {name: self._get_encodable_value(name) for name in session.get_published_names()}
                 values = {name: value for name, value in values.items() if value is not None}
                 number, nbytes = self._write_values(self.store, values)
@@ -253,10 +278,21 @@ class Checkpointer:
                     max_write_bytes=max(self._record.max_write_bytes, nbytes),
                 )
                 cluster_records.write_cluster_record(self.store, self._cluster_id, record)
+                interval = self._settings.interval
                 self._prune_store()
             finally:
                 self._is_writing, now = False, time.monotonic()
-                self._due_time = now + max(self._settings.interval, (now - start_time) / MAX_TIME_FRACTION)
+                self._due_time = now + max(interval, (now - start_time) / MAX_TIME_FRACTION)
+
+    def _check_other_clusters(self) -> None:
+        """A cluster that was left running must not supersede the later values of its successor."""
+        number = cluster_records.find_foreign_number(self.store, self._cluster_id, self._record.number)
+        if number and read_manifest(self.store, number).time.timestamp() > self._publication_time:
+            raise _SupersededError(
+                f"The published names were not written to checkpoint={self.store.url!r}, because another "
+                f"cluster has since written checkpoint number {number} there. Call client.checkpoint with "
+                "another URL to keep them, or publish a name to supersede that checkpoint."
+            )
 
     def _get_encodable_value(self, name: str) -> Any:
         """One value that the format cannot hold must not cost the others their checkpoint."""
@@ -269,11 +305,13 @@ class Checkpointer:
         return value
 
     def _write_values(self, store: BlockStore, values: dict[str, Any]) -> tuple[int, int]:
-        """Return the number and the size of the checkpoint."""
+        """Return the number and the size of the checkpoint. A damaged resumed array does not prevent it."""
         encoder = ValueEncoder()
         documents = {name: encoder.encode_value(value, name) for name, value in values.items()}
-        checkpoint = write_arrays(self._session, store, documents, encoder.arrays, True)
-        cluster_records.mark_automatic(store, checkpoint.number)
+        checkpoint = write_arrays(
+            self._session, store, documents, encoder.arrays, is_incremental=True, checks_restored=False
+        )
+        cluster_records.mark_automatic(store, checkpoint.number, self._cluster_id)
         if store is self.store:
             record_latest_checkpoint(self._session, store, checkpoint)
             self._session.checkpoint_error = ""

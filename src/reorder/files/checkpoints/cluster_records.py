@@ -50,12 +50,20 @@ def delete_ended_clusters(store: BlockStore, has_ended: Callable[[ClusterRecord]
                 store.delete_objects([f"{CLUSTER_PREFIX}/{cluster_id}"])
 
 
-def mark_automatic(store: BlockStore, number: int) -> None:
-    store.put_object(f"{AUTOMATIC_PREFIX}/{number}", [b""])
+def mark_automatic(store: BlockStore, number: int, cluster_id: str) -> None:
+    store.put_object(f"{AUTOMATIC_PREFIX}/{number}", [cluster_id.encode()])
 
 
 def _list_marked_numbers(store: BlockStore) -> set[int]:
     return {int(name) for name in store.list_names(AUTOMATIC_PREFIX) if name.isdecimal()}
+
+
+def find_foreign_number(store: BlockStore, cluster_id: str, known_number: int) -> int | None:
+    """Return the latest automatic checkpoint, if it follows known_number and another cluster wrote it."""
+    if (number := max(_list_marked_numbers(store), default=0)) <= known_number:
+        return None
+    is_own = store.read_object(f"{AUTOMATIC_PREFIX}/{number}") == cluster_id.encode()
+    return None if is_own or number not in read_catalog(store).checkpoint_numbers else number
 
 
 def find_resumable_number(store: BlockStore) -> int | None:

@@ -59,13 +59,17 @@ def write_arrays(
     documents: dict[str, Any],
     arrays: Mapping[str, Values],
     is_incremental: bool,
+    checks_restored: bool = True,
 ) -> CheckpointRecord:
-    """Publish a checkpoint of documents, which refer to arrays by their keys."""
+    """Publish a checkpoint of documents, which refer to arrays by their keys.
+
+    With checks_restored, an unchanged restored array that lacks an object raises CorruptSourceError.
+    """
     barrier = WriteBarrier([session], is_transaction=True)
     try:
         with session.get_lock():
             for _ in range(MAX_ATTEMPTS):
-                write = _Write(session, barrier, store, is_incremental)
+                write = _Write(session, barrier, store, is_incremental, checks_restored)
                 if manifest := write.publish_checkpoint(documents, arrays):
                     return describe_checkpoint(manifest)
     finally:
@@ -80,8 +84,14 @@ class _Write:
     """One attempt, whose objects have their own prefix."""
 
     def __init__(
-        self, session: Session, barrier: WriteBarrier, store: BlockStore, is_incremental: bool
+        self,
+        session: Session,
+        barrier: WriteBarrier,
+        store: BlockStore,
+        is_incremental: bool,
+        checks_restored: bool,
     ) -> None:
+        self._checks_restored = checks_restored
         self._session, self._barrier, self._store = session, barrier, store
         self._catalog = read_catalog(store)
         self._id = make_write_id(self._catalog.generation)
@@ -138,7 +148,8 @@ class _Write:
         for key, array in arrays.items():
             entry = find_restored_entry(self._store, array) if isinstance(array, Array) else None
             if entry is not None and entry in parent_entries:
-                check_objects_exist(self._store, list_object_ids(self._store, entry))
+                if self._checks_restored:
+                    check_objects_exist(self._store, list_object_ids(self._store, entry))
                 entries[key] = entry
                 continue
             tiles = (
