@@ -181,22 +181,37 @@ def open_oversized_array(path):
 
 @pytest.mark.long
 @pytest.mark.parametrize("is_later_client", [False, True])
-def test_replacement_that_does_not_fit_is_reported_and_keeps_the_snapshot(cluster, tmp_path, is_later_client):
+def test_replacement_that_does_not_fit_keeps_the_old_value_durable(cluster, tmp_path, is_later_client):
     with ro.connect(cluster) as client:
         state = ro.asarray(np.arange(1 << 17))
         client.sync(durable=True)
         state = state + open_oversized_array(tmp_path / "day")
-        for _ in range(2):
-            with pytest.raises(ro.ClusterMemoryError, match=r"1,048,576,000 bytes from .*allow_references"):
-                client.sync()
+        client.sync()
         shutil.rmtree(tmp_path / "day")
         if is_later_client:
             client.close()
             cluster.restart()
         with ro.connect(cluster) if is_later_client else nullcontext(client) as reader:
-            arrays = reader.recover_arrays()
-            (old_state,) = [array for label, array in arrays.items() if label.endswith("(snapshot)")]
-            np.testing.assert_array_equal(old_state, np.arange(1 << 17))
+            if is_later_client:
+                (state,) = reader.recover_arrays().values()
+            with pytest.raises(ro.SourceChangedError):
+                state[0].compute()
+            (old_state,) = reader.recover_operands(state)
+            np.testing.assert_array_equal(old_state, np.arange(1 << 17), strict=True)
+
+
+@pytest.mark.long
+def test_oversized_anomaly_does_not_keep_an_update_from_becoming_durable(cluster, tmp_path):
+    with ro.connect(cluster) as client:
+        climatology, state = ro.asarray(np.arange(1 << 17)), upload_ones()
+        client.sync(durable=True)
+        anomaly = open_oversized_array(tmp_path / "archive") - climatology
+        del climatology
+        state = state + 1
+        client.sync()
+        cluster.restart()
+        assert np.all(np.asarray(state) == 2)
+        assert anomaly[3, 5].item() == -4
 
 
 @pytest.mark.long

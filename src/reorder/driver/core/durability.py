@@ -94,14 +94,14 @@ class Snapshot:
         )
         self.allowed_references: dict[str, Expression] = {key: values[key].expression for key in self.keys}
         """By key, the expressions that may need their files."""
-        self.has_blocking_values = self.is_behind
-        """As of the latest cut. Otherwise a sync need not ask the I/O thread for them."""
+        self.has_replacements = self.is_behind
+        """As of the latest cut that changed a durable array. Otherwise a sync need not look for them."""
 
     def record_sync(self, values: Mapping[str, Value]) -> None:
         self._synced_keys = {key for key, value in values.items() if not _reads_file(value)}
         self._constant_keys = {key for key in self._synced_keys if not get_versions(values[key].expression)}
 
-    def find_blocking_values(self, table: Mapping[str, Value]) -> dict[str, Value]:
+    def find_replacements(self, table: Mapping[str, Value]) -> dict[str, Value]:
         """Return the results that need a file, and may have replaced a synced array that table has lost.
 
         A result of a stored array has a stored operand. That of a constant, such as zeros, may have none.
@@ -196,8 +196,13 @@ class Snapshot:
         self._confirmed_versions.update(change.versions)
 
 
+def select_blocking_values(replacements: Mapping[str, Value]) -> list[Value]:
+    """Return those in scratch. Any other expression keeps its stored operands in the snapshot."""
+    return [value for value in replacements.values() if reads_scratch(value.expression)]
+
+
 def make_reference_error(values: Iterable[Value]) -> ClusterError:
-    """Return the error for the values of Snapshot.find_blocking_values."""
+    """Return the error for the values of select_blocking_values."""
     labels = ", ".join(
         sorted({f"{get_nbytes(item.expression):,} bytes from {item.origin.label}" for item in values})
     )

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from reorder.driver.backend import Backend
 from reorder.driver.call_site import CallerState
 from reorder.driver.channel import WAIT_SLICE_SECONDS
-from reorder.driver.core.durability import SNAPSHOT_PREFIX
+from reorder.driver.core.durability import SNAPSHOT_PREFIX, select_blocking_values
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.core.reads import ReadRequest
 from reorder.driver.core.requests import SyncLevel, SyncRequest
@@ -172,20 +172,23 @@ class Session(FrontEnd):
                 for key, value in values.items()
             )
 
-        if self.channel.snapshot.is_behind:
-            if raises := repeats_error or self.inspect_core(has_unreported_values):
-                self._store_blocking_arrays()
+        snapshot = self.channel.snapshot
+        raises = not snapshot.is_behind or repeats_error or self.inspect_core(has_unreported_values)
+        if raises and (replacements := self._find_replacements()):
+            self._store_replacements(replacements)
+            self.waiter.wait_for_level(SyncLevel.COMMITTED)
+        if snapshot.is_behind:
             self._advance_snapshot(SyncLevel.SNAPSHOT, raises)
 
-    def _find_blocking_values(self) -> dict[str, Value]:
-        if not self.channel.snapshot.has_blocking_values:
+    def _find_replacements(self) -> dict[str, Value]:
+        if not self.channel.snapshot.has_replacements:
             return {}
-        return self.inspect_core(lambda core: core.tables.snapshot.find_blocking_values(core.tables.retired))
+        return self.inspect_core(lambda core: core.tables.snapshot.find_replacements(core.tables.retired))
 
-    def _store_blocking_arrays(self) -> None:
-        """If one does not fit, the next cut reports it. The exit has released the registers of main()."""
+    def _store_replacements(self, replacements: dict[str, Value]) -> None:
+        """One that does not fit stays an expression. The exit has released the registers of main()."""
         registers = {register.key: register for register in self.get_registers()}
-        for key, value in self._find_blocking_values().items():
+        for key, value in replacements.items():
             with self.suppress_shortage():
                 self._store_array(registers.get(key) or Register(self, key, value))
 
@@ -385,7 +388,7 @@ class Session(FrontEnd):
         ):
             self.enter_sync_point(operation)
             is_lost = self._advance_snapshot(SyncLevel.SNAPSHOT, raises=False)
-            if snapshot.superseded and self._find_blocking_values():
+            if snapshot.superseded and select_blocking_values(self._find_replacements()):
                 snapshot.is_pinned = True
         return is_lost or snapshot.is_pinned
 
