@@ -399,3 +399,14 @@ def test_durable_sync_with_a_checkpoint_outlasts_the_jobs(start_cluster, schedul
         check_array(client.get_published("second"))
         (restored,) = ro.restore(tmp_path / "store/durable").values()
         check_array(restored)
+
+
+@pytest.mark.long
+def test_client_closes_after_all_jobs_have_ended(start_cluster, scheduler, tmp_path, caplog):
+    cluster = start_cluster(n_workers=2, checkpoint=tmp_path / "store")
+    with ro.connect(cluster) as client:
+        client.publish("x", array := make_array().persist())
+        check_array(array)
+        scheduler.end_jobs(scheduler.get_jobs(), signal_number=signal.SIGKILL)
+        wait_until(lambda: client.get_stats()["node_count"] == 0)
+    assert "lacks its last changes" not in caplog.text

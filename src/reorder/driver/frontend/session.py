@@ -457,6 +457,8 @@ class Session(FrontEnd):
         if self.is_closed:
             return
         is_reachable = self.channel.fatal_error is None and self.channel.seconds_without_quorum < 2.0
+        if (view := self.channel.view) is not None and not view.members:
+            is_reachable = False  # No drop can commit, as after the end of all batch jobs.
         try:
             if not wait and is_reachable:
                 self.cancel()
