@@ -129,6 +129,25 @@ def test_too_few_nodes_roll_back_to_the_last_commit():
 
 
 @pytest.mark.long
+def test_refused_write_with_too_few_nodes_rolls_nothing_back(tmp_path):
+    (tmp_path / "unrelated.txt").touch()
+    with (
+        ro.LocalCluster(nodes=2, executors_per_node=1) as cluster,
+        connect(cluster, recovery_timeout=2) as client,
+    ):
+        array = upload_values()
+        client.sync()
+        cluster.kill_node(0)
+        array += 1
+        with pytest.raises(FileExistsError):
+            ro.to_zarr(array, tmp_path)
+        time.sleep(3)  # A commit that is still required would exceed recovery_timeout.
+        cluster.add_node()
+        client.sync()
+        np.testing.assert_array_equal(array, VALUES + 1)
+
+
+@pytest.mark.long
 def test_launch_that_fails_only_in_the_replay_is_a_node_loss(cluster):
     node_pid = cluster.node_pids[3]
 

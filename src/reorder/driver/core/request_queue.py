@@ -55,6 +55,8 @@ class RequestQueue:
             return not self._observations.can_observe(request.position)
         if request.level in _DISK_LEVELS:
             return not request.is_done
+        if request.level == SyncLevel.COMMIT_HINT and not self._window.dispatcher.can_replicate:
+            return False
         return not _is_after(self._committer.get_oldest_entry(), request)
 
     @property

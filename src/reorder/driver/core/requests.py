@@ -10,6 +10,8 @@ class SyncLevel(Enum):
     """Every launch has retired, and those that a replay may not reproduce have committed."""
     PRINTABLE = auto()
     """LAUNCHES_COMMITTED, or OBSERVABLE while too few nodes remain for a commit. Text is then shown."""
+    COMMIT_HINT = auto()
+    """LAUNCHES_COMMITTED for a caller that does not wait. It is dropped while too few nodes remain."""
     LAUNCHES_COMMITTED = auto()
     COMMITTED = auto()
     """The drops after the last launch have committed too."""

@@ -254,7 +254,7 @@ class Session(FrontEnd):
         self.check_open()
         with self.lock:
             self.enter_sync_point()
-            self.channel.add_request(SyncRequest(SyncLevel.LAUNCHES_COMMITTED))
+            self.channel.add_request(SyncRequest(SyncLevel.COMMIT_HINT))
 
     def cancel(self) -> Fault | None:
         """Squash the oldest unfinished launch. Another thread may be waiting for it with the lock held."""
