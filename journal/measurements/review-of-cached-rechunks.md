@@ -38,4 +38,5 @@ before the source is removed. Removing the source without one of them loses the 
 ## Left
 
 - A stage that reverses or permutes an axis still makes each release task wait for a whole row of blocks.
+- A run with 100,000 blocks of 4 KB on four nodes had not finished its rechunk after 420 s, so release tasks are measured only up to 14,400 blocks. Planning them took 0.13 s there.
 - The costs of a killed node and of memory 2.5 were not examined.
