@@ -1,5 +1,6 @@
 """A function may write to its tiles, which costs at most one copy and changes no array."""
 
+import errno
 import os
 
 import numpy as np
@@ -78,3 +79,11 @@ def test_a_retained_view_of_a_mapped_tile_is_detected(arena_tile):
     view = TileCopier(lambda tile: tile[1:], 0, 0)(arena_tile)
     assert not view.base.flags.owndata
     assert tile_copies[id(view.base)] is view.base
+
+
+def test_a_tile_is_copied_if_its_mapping_fails(arena_tile, monkeypatch):
+    def refuse_mapping(*_arguments):
+        raise OSError(errno.ENOMEM, os.strerror(errno.ENOMEM))
+
+    monkeypatch.setattr("reorder.storage.mapping._map_pages", refuse_mapping)
+    assert TileCopier(lambda tile: tile.flags.owndata, 0, 0)(arena_tile)

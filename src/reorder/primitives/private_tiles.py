@@ -34,7 +34,10 @@ class CopyOnWrite:
 
     def map_tile(self, tile: NDArray[Any]) -> NDArray[Any] | None:
         """Return a writable array with the values and strides of a contiguous tile, if it is in an arena."""
-        memory = self.map_private(tile.__array_interface__["data"][0], tile.nbytes)
+        try:
+            memory = self.map_private(tile.__array_interface__["data"][0], tile.nbytes)
+        except OSError:  # Under RLIMIT_AS, a copy may still fit in the free part of the heap.
+            return None
         return None if memory is None else np.ndarray(tile.shape, tile.dtype, memory, 0, tile.strides)
 
 
