@@ -8,6 +8,7 @@ from functools import partial
 
 import numpy as np
 import pytest
+import xarray as xr
 import zarr
 
 import reorder as ro
@@ -323,3 +324,13 @@ def test_dropped_array_is_deleted_before_the_next_is_written(client, tmp_path, m
     for _ in range(2):
         archive.rechunk(SERIES_CHUNKS)
     assert counts == [0, 0]
+
+
+def test_reduction_of_a_rolling_sum_has_few_partial_states(shared_cluster, tmp_path):
+    values = np.random.default_rng(0).random((192, 20, 24))
+    zarr.create_array(tmp_path / "archive", data=values, chunks=(1, 20, 24))
+    with connect_with_scratch(shared_cluster, tmp_path, 0.1):
+        maps = xr.DataArray(ro.from_zarr(tmp_path / "archive"), dims=("time", "lat", "lon"))
+        actual = maps.rolling(time=40).sum().max("time").values
+    windows = np.lib.stride_tricks.sliding_window_view(values, 40, axis=0)
+    np.testing.assert_allclose(actual, windows.sum(axis=-1).max(axis=0))

@@ -10,9 +10,10 @@ from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 from itertools import pairwise, product
 from math import prod
-from typing import NamedTuple
+from typing import NamedTuple, cast
 from zlib import crc32
 
+from reorder.driver.frontend.front_end import FrontEnd
 from reorder.driver.launch import Launch
 from reorder.primitives.expressions import (
     Expression,
@@ -52,6 +53,9 @@ MAX_PIECE_TILES = 64
 
 MAX_STATE_FRACTION = 0.01
 """Of the input. Up to this size, a reduction may store several partial states per executor."""
+
+MAX_STATE_CAPACITY = 0.85
+"""Of the cluster's storage. The remainder is for the states of the merge levels."""
 
 STATE_MEMORY_DIVISOR = 8
 """The states of one task take at most this fraction of the memory of its executor."""
@@ -158,7 +162,9 @@ def plan_streaming_loop(
             return plan_tile_loop(tiles, cluster.shard_count)
         if _can_keep_cached_blocks(loop, operands, reduced_axes, state_bytes):
             return loop
-        return _plan_buffered_loop(launch, loop, reduced_axes, shared.count_bytes(get_loop_box(loop)))
+        buffered = _plan_buffered_loop(launch, loop, reduced_axes, shared.count_bytes(get_loop_box(loop)))
+        if shared.required_keys or _can_hold_states(launch, buffered, reduced_axes, state_bytes):
+            return buffered
     if loop.placement.block_count <= cluster.executor_count:
         return _rotate_by_source(cluster, loop, operands)
     kept_tiles = tuple(((1, 1),) if axis in reduced_axes else chunks for axis, chunks in enumerate(tiles))
@@ -197,6 +203,14 @@ def _can_keep_cached_blocks(
         and (split_count - 1) * state_bytes <= MAX_STATE_FRACTION * lane_length * expression.dtype.itemsize
         for expression in (operand.expression for operand in operands)
     )
+
+
+def _can_hold_states(launch: Launch, loop: Loop, reduced_axes: Collection[int], state_bytes: int) -> bool:
+    """Return whether the partial states of loop fit in an empty cluster. They have one copy."""
+    shape, counts = get_grid_shape(loop.tiles), get_chunk_counts(loop.blocks)
+    state_count = prod((counts if axis in reduced_axes else shape)[axis] for axis in range(len(shape)))
+    limits = cast(FrontEnd, launch.session).channel.limits
+    return state_count * state_bytes <= MAX_STATE_CAPACITY * limits.replica_count * limits.capacity_bytes
 
 
 def _plan_buffered_loop(launch: Launch, loop: Loop, reduced_axes: Collection[int], shared_bytes: int) -> Loop:
