@@ -38,7 +38,7 @@ and wrote 1.07. Faces are the 0.07.
 
 `benchmarks.large_archive` with two nodes of 256 MiB, and the layout `small`: each of the 23 default analyses decodes the
 archive at most twice. With `steps`, `cumsum` decodes it 3.0 times (5.4 before the inputs of streaming tasks were spilled), because its
-consumer starts inside segments, and `rolling` is refused with or without scratch.
+consumer starts inside segments, and `rolling` was refused with or without scratch. See [the review](review-of-scratch.md).
 
 ## Planning for 30 TB
 
