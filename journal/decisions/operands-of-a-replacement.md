@@ -18,3 +18,6 @@ scratch keeps no operands, so only that still holds back the snapshot.
 
 `test_replacement_that_does_not_fit_keeps_the_old_value_durable` replaces the test that required the error. It still requires the old value,
 in the same client and after a restart. The audit's histories are unchanged, and pass.
+
+Three more histories failed under load, because a plain sync tried to store a temporary whose file had changed, and raised
+`SourceChangedError`. It now skips what only a fault holds, and leaves an unreadable result as an expression.

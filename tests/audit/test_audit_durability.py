@@ -200,6 +200,21 @@ def test_replacement_that_does_not_fit_keeps_the_old_value_durable(cluster, tmp_
             np.testing.assert_array_equal(old_state, np.arange(1 << 17), strict=True)
 
 
+def test_unreadable_result_does_not_fail_a_sync(cluster, tmp_path):
+    with ro.connect(cluster) as client:
+        state = upload_ones()
+        client.sync(durable=True)
+        zarr.create_array(tmp_path / "day", data=np.ones(state.shape))
+        anomaly = ro.from_zarr(tmp_path / "day") - state
+        shutil.rmtree(tmp_path / "day")
+        state = state + 1
+        client.sync()
+        cluster.restart()
+        assert np.all(np.asarray(state) == 2)
+        with pytest.raises(ro.SourceChangedError):
+            anomaly.compute()
+
+
 @pytest.mark.long
 def test_oversized_anomaly_does_not_keep_an_update_from_becoming_durable(cluster, tmp_path):
     with ro.connect(cluster) as client:

@@ -31,8 +31,10 @@ from reorder.errors import (
     SHUTDOWN_MESSAGE,
     ClusterError,
     ClusterMemoryError,
+    CorruptSourceError,
     DataLostError,
     LaunchCancelledError,
+    SourceChangedError,
 )
 from reorder.primitives.expressions import (
     Expression,
@@ -186,18 +188,20 @@ class Session(FrontEnd):
         return self.inspect_core(lambda core: core.tables.snapshot.find_replacements(core.tables.retired))
 
     def _store_replacements(self, replacements: dict[str, Value]) -> None:
-        """One that does not fit stays an expression. The exit has released the registers of main()."""
+        """One that is too large or unreadable stays an expression. At exit, it has no register."""
         registers = {register.key: register for register in self.get_registers()}
+        unheld_keys = self.faults.get_unheld_keys()
         for key, value in replacements.items():
-            with self.suppress_shortage():
-                self._store_array(registers.get(key) or Register(self, key, value))
+            if key not in unheld_keys:
+                with self.suppress_shortage(SourceChangedError, CorruptSourceError):
+                    self._store_array(registers.get(key) or Register(self, key, value))
 
     @contextmanager
-    def suppress_shortage(self) -> Iterator[None]:
+    def suppress_shortage(self, *other_types: type[Exception]) -> Iterator[None]:
         """The caller has committed all else, so the rollback undoes nothing that must be reported."""
         try:
             yield
-        except ClusterMemoryError as error:
+        except (ClusterMemoryError, *other_types) as error:
             self.waiter.delivery.untrack_error(error)
 
     def _advance_snapshot(self, level: SyncLevel, raises: bool = True) -> bool:
