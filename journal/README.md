@@ -14,10 +14,13 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Page faults in the memory arena](decisions/arena-page-faults.md)
 - [Lowering NumPy semantics to stages](decisions/array-lowering.md)
 - [Lazy sources and atomic publication](decisions/atomic-publication.md)
+- [Automatic checkpoints](decisions/automatic-checkpoints.md)
 - [Clusters in batch jobs](decisions/batch-clusters.md)
 - [Blocks, fusion and the other mechanisms, each by itself](decisions/blocks-and-fusion.md)
 - [Moving array bytes between hosts](decisions/bulk-transfer.md)
+- [One cached copy of a rechunk, and results that replace their inputs](decisions/cached-rechunks.md)
 - [Cache entries, handles and computed imports](decisions/caches-and-handles.md)
+- [Checkpoints: pages in objects, and generations](decisions/checkpoints.md)
 - [The opening time of an array on a file server](decisions/clock-of-a-file-server.md)
 - [Items, results and sets: a closed list](decisions/closed-list-items.md)
 - [Commit and recovery](decisions/commit-and-recovery.md)
@@ -32,11 +35,14 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Format 2 of array descriptions](decisions/description-format-2.md)
 - [The durable state is one whole commit](decisions/durable-snapshot.md)
 - [Stopping the effects of an evicted node](decisions/effect-leases.md)
+- [Failure domains, and few partners per host](decisions/failure-domains.md)
 - [A black-box fault harness](decisions/fault-harness.md)
 - [Which region a fault names, and which arrays it keeps](decisions/fault-regions.md)
 - [Expressions over files](decisions/file-expressions.md)
+- [Many files are one table, and xarray combines runs of them](decisions/file-series.md)
 - [The first shuffle](decisions/first-shuffle.md)
 - [What a function depends on](decisions/function-identity.md)
+- [The SVD of a 1:4 matrix uses Gram matrices in rounds](decisions/gram-svd.md)
 - [The identity of a restored history](decisions/history-id.md)
 - [Ctrl-C at any point](decisions/interrupt-safety.md)
 - [Sorts, products and selections that do not fit](decisions/large-sorts-and-products.md)
@@ -51,12 +57,15 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Tracebacks, progress and start-up time](decisions/notebook-display.md)
 - [Publication in an object store](decisions/object-store-publication.md)
 - [Object stores](decisions/object-stores.md)
+- [A result over files does not hold back the durable snapshot](decisions/operands-of-a-replacement.md)
 - [The state of installed packages](decisions/package-state.md)
 - [Packet loss and slow pairs between machines](decisions/packet-loss.md)
+- [Page checksums for spilled blocks](decisions/page-checksums.md)
 - [A rechunk that does not fit: passes over the source](decisions/passes.md)
 - [A source without versions is pinned at its first read](decisions/pinned-sources.md)
 - [Portability and the assumptions about the platform](decisions/portability.md)
 - [From precise interrupts to precise exceptions](decisions/precise-interrupts.md)
+- [Private tiles without a copy](decisions/private-tiles.md)
 - [Starting and stopping processes](decisions/process-launch.md)
 - [A user function whose result does not fit](decisions/recomputed-results.md)
 - [Checks of remote rasters](decisions/remote-raster-checks.md)
@@ -69,6 +78,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Keeping finished work](decisions/reuse.md)
 - [When to run ahead, and how far](decisions/runahead.md)
 - [Copying a block between two nodes of one host](decisions/same-host-copy.md)
+- [Shuffles and large results go through scratch](decisions/scratch.md)
 - [Setup functions](decisions/setup-functions.md)
 - [Finer shards, unequal nodes and drains](decisions/shard-layers.md)
 - [Kernels that a program uses more than once](decisions/shared-subexpressions.md)
@@ -95,8 +105,10 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Auditing the restricted replay, data connections and results that do not fit](measurements/audit-of-restricted-replay.md)
 - [The baseline](measurements/baseline.md)
 - [The executor's cost per task and per tile](measurements/executor-costs.md)
+- [The counts of full size](measurements/full-size-counts.md)
 - [A second search for wrong values](measurements/further-cases.md)
 - [The main job on 32 cores](measurements/main-job-on-32-cores.md)
+- [The main job on two hosts: roofline and remaining distance](measurements/main-job-on-two-hosts.md)
 - [The main job: roofline and profile](measurements/main-job-roofline.md)
 - [Memory growth in the soak](measurements/memory-growth-in-the-soak.md)
 - [Missed targets](measurements/missed-targets.md)
@@ -104,22 +116,32 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Memory and speed of built-in kernels on large tiles](measurements/operation-memory.md)
 - [Peak memory](measurements/peak-memory.md)
 - [What the last checks of 0.3 found](measurements/release-checks-0.3.md)
+- [Review of automatic checkpoints](measurements/review-of-automatic-checkpoints.md)
 - [Review of the batch clusters](measurements/review-of-batch-clusters.md)
+- [Review of cached rechunks](measurements/review-of-cached-rechunks.md)
 - [Review of changed tests](measurements/review-of-changed-tests.md)
+- [Review of checkpoints, and of the durable snapshot beside files](measurements/review-of-checkpoints.md)
 - [Review of the dashboard, `return_exceptions` and moved tasks](measurements/review-of-dashboard-and-moved-tasks.md)
 - [Review of dask.delayed on the nodes](measurements/review-of-delayed-graphs.md)
 - [Review of the durable snapshot](measurements/review-of-durability.md)
+- [Review of the file tables, the sliced planner and the admission limit](measurements/review-of-full-size-counts.md)
 - [Review of setups, caches, handles and readers](measurements/review-of-function-state.md)
 - [Review of the history id and the confirmed stop](measurements/review-of-history.md)
 - [Review of items, results, sets and deferred reads](measurements/review-of-items-and-deferred-reads.md)
 - [Review of rasters, masked operands and NetCDF finalizers](measurements/review-of-rasters-and-local-values.md)
+- [Review of scratch](measurements/review-of-scratch.md)
 - [Review of pinned sources](measurements/review-of-sources.md)
+- [Review of spilling and of failure domains](measurements/review-of-spilling-and-domains.md)
 - [What the reviews of histories, sources and moved tasks had left](measurements/review-of-the-reviews.md)
+- [Review of the private tiles, the kept executors and the write path](measurements/review-of-tile-and-write-speedups.md)
 - [Review of the recovery of variables by name](measurements/review-of-variable-names.md)
 - [Running on 600 and 1,000 machines](measurements/scale.md)
+- [The main job through scratch](measurements/scratch.md)
 - [The main job on 16 and on 600 machines](measurements/separate-machines.md)
 - [Three simulator seeds that the checker misjudged](measurements/simulator-checks-of-the-snapshot.md)
+- [Spilling the main job](measurements/spilling.md)
 - [The targets of release 0.3](measurements/targets-0.3.md)
 - [The duration of `make test`](measurements/test-duration.md)
+- [The write and the last commit of the main job](measurements/write-path-of-the-main-job.md)
 - [xarray analyses beside Dask](measurements/xarray-against-dask.md)
 - [Untuned analyses from compressed files (B1)](measurements/xarray-from-files.md)

@@ -83,6 +83,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [`reorder down` returned before the blocks were saved](down-returns-early.md)
 - [`reorder down` left the nodes running if the leader was paused](down-with-paused-leader.md)
 - [A drain succeeded without a handover](drain-without-handover.md)
+- [A drained node that was killed in its final save failed the cluster's close](drained-node-killed-in-its-save.md)
 - [Dropping a durable scalar failed a commit](drop-of-durable-scalar.md)
 - [Masks were dropped on several routes](dropped-masks.md)
 - [A dropped variable in a reference cycle failed a durable sync](dropped-reference-fails-durable-sync.md)
@@ -102,6 +103,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Segments with equal inode numbers became one block](equal-inode-numbers.md)
 - [A task's error in `close()` freed both values of a saved array](error-in-close-frees-successor.md)
 - [An error in `close()` freed the successor of an array in a reference cycle](error-in-close-keeps-cycle.md)
+- [Each caught error replaced the executors](error-replaces-all-executors.md)
 - [NumPy suppressed errors and interrupts](error-suppressed-by-numpy.md)
 - [A function with `@np.errstate` could not be launched](errstate-decorator.md)
 - [A full disk moved both copies to one host](evacuation-to-one-host.md)
@@ -136,6 +138,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [flox ignored `sort=False` if its labels were distributed](flox-unsorted-groups.md)
 - [A predicted result was recovered under another line](forwarded-result-recovered.md)
 - [A frozen dataclass arrived as `FrozenInstanceError`](frozen-exception.md)
+- [A full cluster was unusable after the loss of a node](full-cluster-after-a-loss.md)
 - [A full node keeps too many shards after a host returns (open)](full-node-exceeds-quota-after-host-returns.md)
 - [One full file system failed every durable update](full-node-keeps-shards.md)
 - [A primary without space made its blocks unreadable](full-primary-hides-copy.md)

@@ -1,6 +1,7 @@
 """An array in scratch is kept while anything needs it, and no longer."""
 
 import gc
+import shutil
 from contextlib import contextmanager
 from unittest.mock import patch
 
@@ -179,3 +180,21 @@ def test_restored_copy_and_its_original_keep_each_others_arrays(tmp_path):
         np.testing.assert_array_equal(client.get_published("after"), -VALUES)
         np.testing.assert_array_equal(client.get_published("before"), VALUES)
     assert len(list_scratch_arrays(tmp_path)) == 3
+
+
+@pytest.mark.long
+@pytest.mark.xfail(
+    strict=True, raises=ro.ScratchError, reason="a plain copy has the history id of its original"
+)
+def test_copied_data_directory_keeps_the_arrays_of_its_original(tmp_path):
+    def start_cluster(name):
+        return ro.LocalCluster(2, "256MiB", executors_per_node=1, data_directory=tmp_path / name)
+
+    start_cluster("original").close()
+    shutil.copytree(tmp_path / "original", tmp_path / "copy")
+    with start_cluster("original") as cluster, reconnect(cluster, tmp_path) as client:
+        client.publish("series", open_archive(tmp_path).rechunk(SERIES_CHUNKS))
+    with start_cluster("copy") as cluster, reconnect(cluster, tmp_path) as client:
+        collect_scratch(client)
+    with start_cluster("original") as cluster, reconnect(cluster, tmp_path) as client:
+        np.testing.assert_array_equal(client.get_published("series").compute(), VALUES)

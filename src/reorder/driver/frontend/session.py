@@ -193,15 +193,15 @@ class Session(FrontEnd):
         unheld_keys = self.faults.get_unheld_keys()
         for key, value in replacements.items():
             if key not in unheld_keys:
-                with self.suppress_shortage(SourceChangedError, CorruptSourceError):
+                with self.suppress_shortage((ClusterMemoryError, SourceChangedError, CorruptSourceError)):
                     self._store_array(registers.get(key) or Register(self, key, value))
 
     @contextmanager
-    def suppress_shortage(self, *other_types: type[Exception]) -> Iterator[None]:
+    def suppress_shortage(self, types: tuple[type[Exception], ...] = (ClusterMemoryError,)) -> Iterator[None]:
         """The caller has committed all else, so the rollback undoes nothing that must be reported."""
         try:
             yield
-        except (ClusterMemoryError, *other_types) as error:
+        except types as error:
             self.waiter.delivery.untrack_error(error)
 
     def _advance_snapshot(self, level: SyncLevel, raises: bool = True) -> bool:
