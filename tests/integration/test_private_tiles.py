@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 import reorder as ro
+from reorder.linux import create_memory_file
 from reorder.primitives.private_tiles import (
     MAX_EXPANDED_TILE_BYTES,
     MIN_MAPPED_TILE_BYTES,
@@ -56,7 +57,7 @@ def test_writes_to_mapped_tiles_change_no_other_operand_or_array(client):
 
 @pytest.fixture
 def arena_tile(monkeypatch):
-    descriptor = os.memfd_create("arena")
+    descriptor = create_memory_file("arena")
     offset = format_arena(descriptor, MIN_MAPPED_TILE_BYTES, 1, is_file_backed=False)
     arena = ArenaMapping(descriptor, writable=False)
     monkeypatch.setattr(copy_on_write, "map_private", arena.map_private)
