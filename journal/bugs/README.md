@@ -93,6 +93,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [An update by rebinding ended an array's durability](durable-successors.md)
 - [A durable sync returned while an array had one disk copy](durable-sync-during-repair.md)
 - [An earlier verification of a segment was trusted](earlier-verification-trusted.md)
+- [A write's early commit included temporaries that were already dropped](early-commit-of-dropped-temporaries.md)
 - [One full or failed disk raised before its shards could move](early-disk-fault.md)
 - [Spilling zeroed bytes on a file system without `fallocate`](emulated-fallocate-zeroes-bytes.md)
 - [The encoder accepted fractions in integers, and values that encode to the fill value](encoder-accepts-lossy-values.md)

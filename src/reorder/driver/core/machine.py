@@ -22,7 +22,7 @@ from reorder.driver.core.reads import BlockReader
 from reorder.driver.core.recovery_policy import RecoveryPolicy, is_drain_step
 from reorder.driver.core.replay import ReplayController
 from reorder.driver.core.request_queue import RequestQueue
-from reorder.driver.core.requests import SyncLevel, SyncRequest
+from reorder.driver.core.requests import LEVELS_WITH_DROPS, SyncRequest
 from reorder.driver.core.tables import RenameTables
 from reorder.driver.core.versions import VersionTable
 from reorder.driver.entry import Entry, EntryState, Failure, Load, Prediction, TimelineEvent
@@ -158,7 +158,7 @@ class DriverCore:
                 entry.abort_cause = None
 
     def add_request(self, request: SyncRequest) -> None:
-        includes_drops = request.level in (SyncLevel.COMMITTED, SyncLevel.SNAPSHOT, SyncLevel.DURABLE)
+        includes_drops = request.level in LEVELS_WITH_DROPS
         request.position = self._last_position if includes_drops else self._last_launch_position
         if self.failure is None:
             self.window.undo_open_chain()

@@ -11,7 +11,7 @@ class SyncLevel(Enum):
     PRINTABLE = auto()
     """LAUNCHES_COMMITTED, or OBSERVABLE while too few nodes remain for a commit. Text is then shown."""
     COMMIT_HINT = auto()
-    """LAUNCHES_COMMITTED for a caller that does not wait. It is dropped while too few nodes remain."""
+    """COMMITTED for a caller that does not wait. It is dropped while too few nodes remain."""
     LAUNCHES_COMMITTED = auto()
     COMMITTED = auto()
     """The drops after the last launch have committed too."""
@@ -19,6 +19,9 @@ class SyncLevel(Enum):
     """The durable snapshot has advanced to that commit."""
     DURABLE = auto()
     """All live arrays are on the disk of each holder, and the snapshot covers all arrays from now on."""
+
+
+LEVELS_WITH_DROPS = (SyncLevel.COMMIT_HINT, SyncLevel.COMMITTED, SyncLevel.SNAPSHOT, SyncLevel.DURABLE)
 
 
 class SyncRequest:
