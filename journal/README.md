@@ -110,6 +110,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [The main job on 32 cores](measurements/main-job-on-32-cores.md)
 - [The main job on two hosts: roofline and remaining distance](measurements/main-job-on-two-hosts.md)
 - [The main job: roofline and profile](measurements/main-job-roofline.md)
+- [The main job under memory limits, on an idle machine](measurements/main-job-under-memory-limits.md)
 - [Memory growth in the soak](measurements/memory-growth-in-the-soak.md)
 - [Missed targets](measurements/missed-targets.md)
 - [Round trips of the main job on S3](measurements/object-store-round-trips.md)
