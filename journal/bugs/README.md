@@ -357,6 +357,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A SciPy ufunc with `where=` corrupted its executor](scipy-ufunc-with-where.md)
 - [globals() lacked the script's variables](script-globals-by-name.md)
 - [A handler that another handler installed could raise inside HDF5](second-interrupt-inside-hdf5-write.md)
+- [A second `recover_arrays()` after a loss raised](second-recovery-of-a-snapshot.md)
 - [A regression seed no longer reached its broken link](seed-of-broken-link.md)
 - [One segment with a corrupt version field stopped its node](segment-with-unknown-version.md)
 - [Items and object operands were separate from the function](separate-pickles.md)

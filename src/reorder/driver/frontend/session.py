@@ -427,7 +427,9 @@ class Session(FrontEnd):
                 *self.registers.plan_write(register, value),
             ]
         if steps:
-            apply_steps([(setattr, snapshot, "is_active", True), *steps])
+            # Only pinned versions can be bound, and a loss that was recovered once pins nothing again.
+            flag_steps = [(setattr, snapshot, name, True) for name in ("is_active", "is_pinned")]
+            apply_steps([*flag_steps, *steps])
             self.waiter.wait_for_level(SyncLevel.COMMITTED)
             self._reported_values = self.inspect_core(lambda core: dict(core.tables.committed))
         self.inspect_core(lambda core: snapshot.unpin(core.tables.committed))
