@@ -7,6 +7,7 @@ from operator import attrgetter
 from typing import Protocol, assert_never
 
 from reorder.executor.messages import TaskRequest
+from reorder.node.activity import NodeActivity
 from reorder.node.context import EpochContext
 from reorder.node.kept_blocks import KeptBlocks
 from reorder.node.scheduling.actions import (
@@ -273,6 +274,13 @@ class NodeMachine:
             "blocks_to_repair": self._epoch.transfers.repair.pending_count if self._epoch else 0,
             "shards_without_space": len(self._epoch.transfers.repair.blocked_shards) if self._epoch else 0,
         }
+
+    def get_activity(self) -> NodeActivity:
+        if self._epoch is None:
+            return NodeActivity()
+        return self._scheduler.get_activity()._replace(
+            pending_copies=self._epoch.transfers.pending_copy_count
+        )
 
     def _perform_actions(self, actions: list[Action]) -> None:
         for action in actions:

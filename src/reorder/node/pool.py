@@ -117,6 +117,9 @@ class ExecutorPool:
         signal.signal(signal.SIGCHLD, lambda *_: self._loop.call_soon_threadsafe(self._reap_executors))
         signal.siginterrupt(signal.SIGCHLD, False)
 
+    def get_pids(self) -> list[int]:
+        return [executor.pid for executor in self._executors.values()]
+
     def start_executor(self, slot: int, side_effects: bool = False) -> _Executor:
         node_end, executor_end = socket.socketpair()
         config = ExecutorConfig(

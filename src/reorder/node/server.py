@@ -2,11 +2,13 @@
 
 import asyncio
 import gc
+import os
 import secrets
 import signal
 import time
 from collections.abc import Callable
 from contextlib import nullcontext, suppress
+from pathlib import Path
 from typing import Any
 
 from reorder.durability import make_directory_check
@@ -14,6 +16,7 @@ from reorder.errors import ClusterError
 from reorder.executor.dispatch_level import get_dispatch_level
 from reorder.executor.messages import TaskResult
 from reorder.linux import request_time_slice
+from reorder.node.activity import DIRECTORY_VARIABLE, record_activity
 from reorder.node.config import HEAP_DIVISOR, NodeConfig
 from reorder.node.disk_identity import DiskIdentity
 from reorder.node.machine import NodeMachine
@@ -125,6 +128,10 @@ class NodeServer:
         link.history_id, link.disk_tokens = self._disk_identity.history_id, self._disk_identity.tokens
         for signal_number in DRAIN_SIGNALS:
             self._loop.add_signal_handler(signal_number, self._request_drain)
+        if directory := os.environ.get(DIRECTORY_VARIABLE):
+            sources = self._machine.get_activity, self._pool.get_pids, self._transfer_pool.get_pids
+            path = Path(directory, f"{config.node_id}.csv")
+            self._recorder = asyncio.create_task(record_activity(path, *sources))
         gc.freeze()
         gc.set_threshold(20_000, 20, 20)
         self._handle_tick()

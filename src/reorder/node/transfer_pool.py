@@ -67,6 +67,9 @@ class TransferPool:
         self._process_by_connection: dict[int, _TransferProcess] = {}
         endpoint.router.services[SERVICE_NAME] = self._serve_connection
 
+    def get_pids(self) -> list[int]:
+        return [process.pid for process in self._processes.values()]
+
     def open_connection(
         self, connection_id: int, tcp_socket: socket.socket, access_key: bytes, timeout: float
     ) -> None:

@@ -9,6 +9,7 @@ import signal
 from typing import assert_never, cast
 
 from reorder.executor.messages import TaskResult, TaskStatus
+from reorder.node.activity import NodeActivity
 from reorder.node.context import EpochContext
 from reorder.node.scheduling import costs
 from reorder.node.scheduling.actions import (
@@ -251,6 +252,15 @@ class Scheduler:
         """Negotiate no more with peer in this epoch. Return whether it is a peer for stealing."""
         self._thief.handle_refusal(peer)
         return self._owner.forget_peer(peer)
+
+    def get_activity(self) -> NodeActivity:
+        return NodeActivity(
+            self._context.epoch,
+            min(self._table.backlog.launches, default=0),
+            len(self.issue.running),
+            len(self.issue.ready),
+            sum(not task.has_inputs for task in self._table.tasks if type(task) is BlockTask),
+        )
 
     def _take_actions(self) -> list[Action]:
         actions, self._table.actions = self._table.actions, []

@@ -50,6 +50,10 @@ class TransferEngine:
         self.repair = Repair(context, self._waiters, self._copier, verifier, context.view.catalog)
         self.resolver = BlockResolver(context, self._waiters, self._fetcher)
 
+    @property
+    def pending_copy_count(self) -> int:
+        return self._replicator.pending_count + self.repair.pending_count
+
     def handle_message(self, peer: str, message: Message) -> None:
         match message:
             case Pull():

@@ -56,6 +56,10 @@ class Replicator:
         """Those whose release is still expected in this epoch."""
         self._release_deadline = inf
 
+    @property
+    def pending_count(self) -> int:
+        return len(self._queue) + len(self._active)
+
     def handle_released_shards(self, shards: list[int]) -> None:
         self._former_shards.difference_update(shards)
         self._release_deadline = inf
