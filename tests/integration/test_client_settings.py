@@ -59,6 +59,27 @@ def test_an_option_applies_to_the_launches_within_its_scope(any_mode_client, lib
     assert set(result.compute()) == {expected}
 
 
+@pytest.mark.parametrize("interface", ["map_blocks", "inferred_dtype", "map_overlap", "apply_ufunc"])
+def test_operators_of_object_operands_use_the_decimal_context(client, interface):
+    def divide(tile):
+        return (tile / 3).astype(float)
+
+    values = np.array([decimal.Decimal(index) for index in range(6)], object)
+    array = ro.asarray(values, chunks=2)
+    launch = {
+        "map_blocks": lambda: ro.map_blocks(divide, array, dtype=float),
+        "inferred_dtype": lambda: ro.map_blocks(divide, array),
+        "map_overlap": lambda: ro.map_overlap(divide, array, depth=1, dtype=float),
+        "apply_ufunc": lambda: xr.apply_ufunc(divide, xr.DataArray(array), dask="parallelized").data,
+    }[interface]
+    for options in ({"prec": 3}, {"prec": 2, "rounding": decimal.ROUND_UP}, {}):
+        with decimal.localcontext(**options):
+            expected, result = divide(values), launch()
+        np.testing.assert_array_equal(result.compute(), expected)
+    with decimal.localcontext(traps=[decimal.Inexact]), pytest.raises(decimal.Inexact):
+        launch()
+
+
 def test_a_variable_is_set_changed_and_removed(client, monkeypatch):
     def add_offset(tile):
         return tile + float(os.environ.get("REORDER_TEST_OFFSET", -1))

@@ -172,19 +172,16 @@ def _pickle_object(value: object) -> Payload:
 
 
 def add_libraries(kernel: Payload, arguments: list[Payload]) -> Payload:
-    """Return kernel with a manifest that covers the code of the arguments that it will unpickle."""
-    trailers = {item.data[_find_manifest_offset(item.data) :] for item in arguments}
-    manifests = [
-        item
-        for data in sorted(trailers)
-        if (item := Payload(data).get_manifest())
-        and (item.library_names or item.has_user_code or item.is_irreproducible or item.can_read_files)
-    ]
-    if not manifests or (manifest := kernel.get_manifest()) is None:
+    """Return kernel with a manifest that covers the Python objects that it receives in arguments.
+
+    It is never stateless: the objects' operators can depend on settings, as those of Decimal do.
+    """
+    if (manifest := kernel.get_manifest()) is None:
         return kernel
-    return _append_manifest(
-        kernel.data[: _find_manifest_offset(kernel.data)], reduce(merge_manifests, manifests, manifest)
-    )
+    trailers = {item.data[_find_manifest_offset(item.data) :] for item in arguments}
+    manifests = [item for data in sorted(trailers) if (item := Payload(data).get_manifest())]
+    manifest = reduce(merge_manifests, manifests, replace(manifest, is_stateless=False))
+    return _append_manifest(kernel.data[: _find_manifest_offset(kernel.data)], manifest)
 
 
 def _append_manifest(data: bytes, manifest: CodeManifest) -> Payload:

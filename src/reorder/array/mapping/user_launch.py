@@ -126,8 +126,6 @@ def _promote_values(result: Any, dtype: np.dtype[Any]) -> Any:
 
 def _pack_objects(value: Input) -> list[Payload]:
     """Return the payloads of the Python objects in value, whose methods the function may call."""
-    if not value.dtype.hasobject:
-        return []
     if not isinstance(value, Array):
         return [pack_object(value)]
     leaves = iterate_leaves(repack_objects(value.get_expression()))
@@ -153,8 +151,8 @@ def _launch_stage(
         kernel = pack_object(
             partial(send_tile_results, call.kernel, dtypes, call.takes_context, exact_dtypes)
         )
-    if objects := [item for value in call.inputs for item in _pack_objects(value)]:
-        kernel = add_libraries(kernel, objects)
+    if object_inputs := [value for value in call.inputs if value.dtype.hasobject]:
+        kernel = add_libraries(kernel, [item for value in object_inputs for item in _pack_objects(value)])
 
     def plan_stage(launch: Launch) -> StagePlan:
         operands = call.make_operands([load_input(launch, value) for value in call.inputs])
