@@ -362,6 +362,34 @@ def test_fused_result_has_the_bytes_of_the_unfused_one(client, monkeypatch, name
     assert (fused_count >= 5, undone_count) == (True, 0)
 
 
+def add_noise(tile, seed, block_id=None):
+    key = None if seed is None else [seed, int(tile[0, 0]), *block_id]
+    return tile + np.random.default_rng(key).integers(1 << 20, size=tile.shape)
+
+
+def test_function_that_seeds_its_generator_is_fused(fusing_client):
+    array = create_array()
+    with force_chain(fusing_client):
+        for _ in range(30):
+            array = ro.map_blocks(add_noise, array, 7, dtype=float)
+    expected = VALUES.copy()
+    for row, column in np.ndindex(3, 4):
+        tile = expected[2 * row : 2 * row + 2, 2 * column : 2 * column + 2]
+        for _ in range(30):
+            tile[...] = add_noise(tile, 7, (row, column))
+    np.testing.assert_array_equal(array, expected)
+    assert get_fusion_counts(fusing_client)[0] > 0
+
+
+def test_generator_whose_seed_is_none_is_never_fused(fusing_client):
+    array = create_array()
+    with force_chain(fusing_client):
+        for _ in range(20):
+            array = ro.map_blocks(add_noise, array, None, dtype=float)
+    assert len(np.unique(array.compute() - VALUES)) > VALUES.size // 2
+    assert get_fusion_counts(fusing_client)[0] == 0
+
+
 def test_irreproducible_function_is_never_fused(repeating_client):
     array = create_array()
     with ro.deferred():

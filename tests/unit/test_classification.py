@@ -1,15 +1,18 @@
 """Which functions are proved stateless, and so run without per-task checks."""
 
 import math
+import random
 import time
 from functools import partial
 
 import numpy as np
 import pytest
 import scipy.special
+from numpy.random import default_rng
 
 import reorder as ro
 from reorder.primitives.payload import pack_object
+from reorder.user_code.purity import is_deterministic
 
 SCALE = 2.0
 WEIGHTS = np.ones(3)
@@ -65,7 +68,19 @@ def is_stateless(function):
     ],
 )
 def test_arithmetic_on_constants_is_stateless(function):
-    assert is_stateless(function)
+    assert is_stateless(function) and is_deterministic(function)
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda tile, seed: tile + np.random.default_rng(seed).normal(size=tile.shape),
+        lambda tile, block_id: tile + default_rng([1, *block_id]).random(size=tile.shape),
+        lambda tile, seed: tile + random.Random(hash((seed, 1))).random(),
+    ],
+)
+def test_a_generator_that_the_call_seeds_is_stateless(function):
+    assert is_stateless(function) and not is_deterministic(function)
 
 
 @pytest.mark.parametrize(
@@ -84,6 +99,15 @@ def test_arithmetic_on_constants_is_stateless(function):
         lambda tile, seen=HISTORY: tile + len(seen),
         lambda tile: assign_global(tile),
         lambda tile: tile + np.random.normal(),
+        lambda tile: tile + np.random.random(),
+        lambda tile: tile + random.random(),
+        lambda tile: tile + random.Random(1).uniform(0, random.uniform(0, 1)),
+        lambda tile: tile + [random][0].uniform(0, 1),
+        lambda tile: tile + (np.random if tile.size else np.random.default_rng(1)).normal(),
+        lambda tile, module=np.random: tile + module.normal(),
+        lambda tile: tile + np.random.default_rng().normal(),
+        lambda tile: tile + default_rng().normal(),
+        lambda tile: tile + random.Random().random(),
         lambda tile: tile + time.time(),
         lambda tile: tile + id(tile),
         lambda tile: tile + np.load("offset"),

@@ -191,13 +191,7 @@ class UserTaskMonitor:
         assert stage.kernel is not None
         self.properties = TaskProperties.NONE
         if manifest.is_stateless and self.is_confined and not _has_object_operand(stage):
-            is_small = len(stage.kernel.data) <= MAX_CACHED_KERNEL_BYTES
-            load = _load_stateless_function if is_small else _load_stateless_function.__wrapped__
-            if not request.environment.settings:
-                return run.run_kernel(load(stage.kernel.data), on_failure)
-            context, options = copy_context(), decode_settings(request.environment.settings).options
-            context.run(self._library_settings.apply_settings, options)
-            return context.run(run.run_kernel, load(stage.kernel.data), on_failure)
+            return self._run_stateless(request.environment, stage, stage.kernel.data, run, on_failure)
         self._library_state.record_task(request, manifest)
         if request.is_predicted and manifest.has_untracked_file_access:
             self.properties |= TaskProperties.READS_FILES
@@ -220,6 +214,29 @@ class UserTaskMonitor:
             finally:
                 self._library_settings.restore_settings()
                 self._check_file_reads(self._file_reads.stop_watching(), manifest, request.has_returned)
+
+    def _run_stateless(
+        self,
+        environment: Environment,
+        stage: Stage,
+        data: bytes,
+        run: BlockRun,
+        on_failure: FailureHandler | None,
+    ) -> bool:
+        is_small = len(data) <= MAX_CACHED_KERNEL_BYTES
+        kernel = (_load_stateless_function if is_small else _load_stateless_function.__wrapped__)(data)
+        context = copy_context()
+        if environment.settings:
+            context.run(self._library_settings.apply_settings, decode_settings(environment.settings).options)
+        self._process_state.take_entropy_use()
+        try:
+            is_complete = context.run(run.run_kernel, kernel, on_failure)
+        finally:
+            if has_used_entropy := self._process_state.take_entropy_use():  # A generator's seed was None.
+                self.properties |= TaskProperties.IRREPRODUCIBLE
+        if has_used_entropy and is_complete and stage.digested and not on_failure:
+            context.run(self._check_repeatable, stage, run, kernel)
+        return is_complete
 
     def _run_and_classify(
         self,

@@ -34,7 +34,7 @@ from reorder.user_code.object_graph import (
     read_members,
     write_member,
 )
-from reorder.user_code.purity import is_stateless
+from reorder.user_code.purity import is_deterministic
 from reorder.user_code.task_scope import get_task_scope
 from reorder.user_code.user_modules import find_imported_names, is_installed_module, is_user_code
 from reorder.user_code.value_identity import compute_value_digest
@@ -111,7 +111,7 @@ def _list_variables(function: FunctionType) -> list[Any]:
 
 def _is_pure(function: object) -> bool:
     """A new call then has the same result."""
-    return type(function) is FunctionType and not _list_variables(function) and is_stateless(function)
+    return type(function) is FunctionType and not _list_variables(function) and is_deterministic(function)
 
 
 def _names_library(function: object) -> bool:

@@ -115,6 +115,11 @@ class ProcessState:
         _CheckedEnvironment.unsent_names = unsent_names
         assign_variables(variables)
 
+    def take_entropy_use(self) -> bool:
+        """Return whether entropy has been requested since the last call of this or begin_task."""
+        has_used_entropy, self._has_used_entropy = self._has_used_entropy, False
+        return has_used_entropy
+
     def begin_task(self, assignable_modules: Iterable[str]) -> None:
         """Call this after unpickling the function, which imports the modules that it refers to.
 

@@ -33,7 +33,7 @@ from dask.local import get_sync
 from reorder.files.locations import resolve_location
 from reorder.files.object_store.clients import make_client
 from reorder.files.zarr_keys import is_at_or_below
-from reorder.user_code.purity import is_stateless
+from reorder.user_code.purity import is_deterministic
 
 MAX_WAITING_BLOCKS = 8
 """Per worker of dask.distributed, the finished blocks that the client has not yet written."""
@@ -194,7 +194,7 @@ def _inspect_graph(array: Any, replaced_paths: Sequence[str]) -> tuple[bool, boo
     consumers = [function for _, function, has_dependencies in calls if has_dependencies]
     return is_named, (
         any(_may_lead_to(prefix, item) for prefix in prefixes for item in replaced_paths)
-        or not all(map(is_stateless, [*finder.user_code.values(), *consumers]))
+        or not all(map(is_deterministic, [*finder.user_code.values(), *consumers]))
     )
 
 
