@@ -29,7 +29,7 @@ from tests.capacity_support import (
     open_archive,
 )
 from tests.random_rechunk_programs import compare_random_program
-from tests.support import mark_long_seeds, wait_until
+from tests.support import connect_to_empty_cluster, mark_long_seeds, wait_until
 
 
 @pytest.fixture
@@ -302,3 +302,23 @@ def test_release_waits_for_all_readers_of_its_block_and_for_few_others(client, t
             awaited = find_blocks(release, block, stage.outputs[0].version)
             assert awaited >= {task for task, blocks in enumerate(inputs) if block in blocks}
             assert len(awaited) <= 3 * 7
+
+
+def add_shifted_copies(tile):
+    return tile + np.roll(tile, (1, -1), (1, 2)) + np.roll(tile, (-2, 1), (1, 2))
+
+
+@pytest.mark.parametrize("boundary", ["nearest", "periodic", "reflect", "none", 7])
+@pytest.mark.parametrize("shape", [(12, 128, 160), (12, 131, 161)])
+def test_stencil_replaces_its_input_with_little_more_than_one_copy(shared_cluster, tmp_path, boundary, shape):
+    def apply_stencil(array):
+        return ro.map_overlap(add_shifted_copies, array, depth=(0, 2, 1), boundary=boundary, dtype=float)
+
+    values, chunks = make_values(shape), (-1, 32, 32)
+    with connect_to_empty_cluster(shared_cluster):
+        expected = apply_stencil(ro.asarray(values, chunks=chunks)).compute()
+    with connect_with_capacity(shared_cluster, 0.9 * values.nbytes / VALUES.nbytes) as client:
+        result = apply_stencil(open_uncompressed(tmp_path, values=values).rechunk(chunks))
+        np.testing.assert_array_equal(result, expected)
+        assert count_recomputed_tiles(client) == 0
+        assert client.get_stats()["bytes_read"] <= values.nbytes

@@ -201,11 +201,13 @@ class CachePlanner:
                 return False
             for stage in release.stages:
                 stage.operands += (Operand(Stored(outputs[0].version), (None,) * len(outputs[0].axes)),)
-        count = len(release.stages)
-        launch.stages[index + 1 : index + 1] = release.stages
-        self.stage_indices[index:index] = [self.stage_indices[index]] * count
+        before, after = len(release.face_stages), len(release.stages)
+        reader = release.use_faces(launch.stages[index])
+        launch.stages[index : index + 1] = [*release.face_stages, reader, *release.stages]
+        self.stage_indices[index:index] = [self.stage_indices[index]] * (before + after)
         launch.reported_operands = {
-            key + count * (key > index): operands for key, operands in launch.reported_operands.items()
+            key + before * (key >= index) + after * (key > index): operands
+            for key, operands in launch.reported_operands.items()
         }
         return True
 
@@ -326,10 +328,9 @@ class CachePlanner:
         ]
         if not items or self._release or self._view is None or count_shared_bytes([stage]):
             return False
-        release = plan_release(
-            stage, [version for item in items for version in item.result.versions], self._view
-        )
-        if release is None or release.saved_bytes < missing_bytes:
+        versions = [version for item in items for version in item.result.versions]
+        release = plan_release(stage, versions, self._view, self._allocate_serial)
+        if release is None or release.saved_bytes - release.face_bytes < missing_bytes:
             return False
         self.consumed, self.saved_bytes = items, release.saved_bytes
         self._release = stage.outputs[0].version, release

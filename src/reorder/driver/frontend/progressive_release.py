@@ -4,14 +4,18 @@ A new result then takes the storage of its input, so that x = f(x) needs little 
 See journal/decisions/cached-rechunks.md.
 """
 
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from itertools import product
+from math import ceil
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.driver.core.cached_versions import WORKING_BYTES_FACTOR
 from reorder.driver.core.limits import USABLE_STORAGE_FRACTION
+from reorder.driver.core.partial_stages import replace_versions
+from reorder.driver.frontend.block_faces import plan_faces
 from reorder.primitives.buffers import make_region_view
 from reorder.primitives.expressions import Expression, Reads, Stored, collect_reads
 from reorder.primitives.shared_reads import get_loop_box
@@ -25,12 +29,16 @@ from reorder.protocol.grid import (
     make_regular_chunks,
     replace_range,
 )
+from reorder.protocol.identifiers import VersionSerial
 from reorder.protocol.version import Placement, Version
 
 TIME_STEP_COUNT = 64
 """The use of storage is estimated at this many moments of a stage."""
 
 MAX_REPLACED_NODES = 16
+
+MIN_BUSY_FRACTION = 1 / 4
+"""Of the executors of a node. The others wait for storage if the outputs of all their tasks do not fit."""
 
 _Indices = NDArray[np.intp]
 
@@ -80,9 +88,22 @@ class ReleasePlan(NamedTuple):
     """They must directly follow the stage that reads the versions."""
     saved_bytes: int
     """An estimate of how much less than its inputs and outputs together that stage then needs."""
+    face_stages: list[Stage]
+    """They must precede that stage, and it must read them through use_faces."""
+    faced_values: dict[Version, Expression]
+
+    @property
+    def face_bytes(self) -> int:
+        """Return the storage that face_stages reserve."""
+        return WORKING_BYTES_FACTOR * sum(stage.get_allocated_bytes() for stage in self.face_stages)
+
+    def use_faces(self, stage: Stage) -> Stage:
+        return stage.map_operands(lambda node: replace_versions(node, self.faced_values.get))
 
 
-def plan_release(stage: Stage, versions: Sequence[Version], view: View) -> ReleasePlan | None:
+def plan_release(
+    stage: Stage, versions: Sequence[Version], view: View, allocate_serial: Callable[[], VersionSerial]
+) -> ReleasePlan | None:
     """Return how to free versions, which only stage reads, while it runs. stage must cover its whole loop."""
     marker = stage.outputs[0]
     placements = [stage.loop.placement, *(version.placement for version in versions)]
@@ -93,10 +114,23 @@ def plan_release(stage: Stage, versions: Sequence[Version], view: View) -> Relea
     ):
         return None
     slab_reads = _collect_slab_reads(stage)
+    reads = [item for slabs in slab_reads.values() for slab in slabs for item in slab]
+    faces = {
+        version: plan_faces(version, [region for item, region in reads if item is version], allocate_serial)
+        for version in versions
+    }
+    face_stages = [item for face_plan in faces.values() for item in face_plan.stages]
+    plan = ReleasePlan([], 0, face_stages, {version: item.values for version, item in faces.items()})
+    if face_stages:
+        slab_reads = _collect_slab_reads(plan.use_faces(stage))
     ranges = {version: _find_reader_ranges(version, slab_reads) for version in versions}
     stages = [_make_release_stage(stage, version, items) for version, items in ranges.items()]
+    for release, face_plan in zip(stages, faces.values(), strict=True):
+        for copy in (item.outputs[0].version for item in face_plan.stages):
+            axes = tuple([AxisMap(axis, chunks) for axis, chunks in enumerate(copy.blocks)])
+            release.operands += (Operand(Stored(copy), axes),)
     nbytes = sum(version.nbytes for version in (*versions, *(item.version for item in stage.outputs)))
-    return ReleasePlan(stages, nbytes - _estimate_peak_bytes(stage, ranges, view))
+    return plan._replace(stages=stages, saved_bytes=nbytes - _estimate_peak_bytes(stage, ranges, view))
 
 
 def _collect_slab_reads(stage: Stage) -> dict[int, list[Reads]]:
@@ -173,7 +207,7 @@ def _estimate_peak_bytes(stage: Stage, ranges: dict[Version, list[_ReaderRanges]
     task_counts = np.bincount(nodes, minlength=node_count)
     ranks = np.empty_like(nodes)
     ranks[np.argsort(nodes, kind="stable")] = np.concatenate([np.arange(count) for count in task_counts])
-    executor_counts = np.array([member.executor_count for member in view.members])
+    executor_counts = np.array([ceil(MIN_BUSY_FRACTION * member.executor_count) for member in view.members])
     start_steps, end_steps = (
         np.minimum(TIME_STEP_COUNT, TIME_STEP_COUNT * (ranks + delay) // task_counts[nodes])
         for delay in (0, executor_counts[nodes])

@@ -57,6 +57,8 @@ class IssueQueue:
         """For each slot, the block and the stage of its last tasks that may have filled its decoded cache."""
         self._delayed_task: tuple[Task, float] | None = None
         """The oldest task and its deadline, while it waits for its usual executor."""
+        self._is_storage_full = False
+        """An output did not fit, and no task has stopped since."""
 
     @property
     def idle_count(self) -> int:
@@ -118,7 +120,16 @@ class IssueQueue:
         return now < self._delayed_task[1]
 
     def _can_start(self, task: Task) -> bool:
-        return bool(self._idle_slots) and self._budget.can_start(task, self.running.values())
+        has_slot = bool(self._idle_slots) and not self._is_storage_full
+        return has_slot and self._budget.can_start(task, self.running.values())
+
+    def wait_for_storage(self, task: Task) -> bool:
+        """Make task, whose outputs did not fit, ready again if a running task may let blocks be freed."""
+        self._is_storage_full = any(item.launch.releases_blocks for item in self.running.values())
+        if self._is_storage_full:
+            task.release_buffers()
+            self.add_task(task)
+        return self._is_storage_full
 
     def assign_slot(self, task: Task, now: float) -> int | None:
         """Return None if task has to wait for memory. It is then ready again, without its buffers."""
@@ -142,6 +153,7 @@ class IssueQueue:
         """Return the task that has stopped. A cancelled one keeps its state until it is released."""
         task = self.running.pop(slot)
         self._idle_slots[slot] = None
+        self._is_storage_full = False
         if not self.running:
             self._budget.end_reservation()
         if task.state is RUNNING:

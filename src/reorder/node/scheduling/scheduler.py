@@ -379,7 +379,8 @@ class Scheduler:
             task.allocate_outputs()
             slot = self.issue.assign_slot(task, now)
         except StorageFullError as error:
-            table.fail_allocation(task, error)
+            if not self.issue.wait_for_storage(task):
+                table.fail_allocation(task, error)
             return
         if slot is None:
             return

@@ -18,7 +18,7 @@ from reorder.primitives.expressions.instructions import (
     ErrorState,
     Instruction,
 )
-from reorder.primitives.expressions.join_nodes import Concatenate, Overlay
+from reorder.primitives.expressions.join_nodes import Concatenate, Faced, Overlay
 from reorder.primitives.expressions.kernel_calls import BoxContext, KernelCall, KernelOutput
 from reorder.primitives.expressions.kernel_nodes import Blockwise, Scan
 from reorder.primitives.expressions.leaf_nodes import Literal, Source, Stored
@@ -53,6 +53,7 @@ __all__ = [
     "Elementwise",
     "ErrorState",
     "Expression",
+    "Faced",
     "Gather",
     "Graph",
     "Instruction",

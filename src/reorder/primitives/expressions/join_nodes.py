@@ -69,6 +69,67 @@ class Concatenate(VariadicNode):
                 target[...] = child.evaluate(part, reader)
 
 
+class Faced(VariadicNode):
+    """The values of operands[0], of which operands[1] has a copy near the bounds of its blocks along axis.
+
+    Along axis, faces alternate with interiors. A region reads operands[0] only from its first interior
+    element to its last, so a block with a halo reads no other block of it. Only a cache plan has this node.
+    """
+
+    axis: int
+    periods: Chunks
+    """The length of each face together with the interior after it."""
+    face_lengths: Chunks
+
+    def _locate_index(self, index: int) -> tuple[int, int, int]:
+        """Return the range of the last face that starts at or before index, and its start in operands[1]."""
+        starts, face_starts = get_bounds(self.periods), get_bounds(self.face_lengths)
+        rank = bisect_right(starts, index) - 1
+        return starts[rank], starts[rank] + face_starts[rank + 1] - face_starts[rank], face_starts[rank]
+
+    def _find_ranges(self, region: Region) -> tuple[int, int, int, int]:
+        """Return the range along axis that region reads of operands[0], and that of operands[1]."""
+        start, stop = region[self.axis]
+        first_start, first_stop, first_offset = self._locate_index(start)
+        last_start, last_stop, last_offset = self._locate_index(stop - 1)
+        low = min(stop, max(start, first_stop))
+        high = max(low, last_start) if stop <= last_stop else stop
+        face_start = first_offset + min(start, first_stop) - first_start
+        return low, high, face_start, last_offset + min(stop, last_stop) - last_start
+
+    def get_child_regions(self, region: Region) -> list[tuple[Child, Region]]:
+        """This includes the faces between two interiors, which a piece of region may read."""
+        low, high, face_start, face_stop = self._find_ranges(region)
+        return [
+            (child, replace_range(region, self.axis, start, stop))
+            for child, (start, stop) in zip(
+                self.operands, ((low, high), (face_start, face_stop)), strict=True
+            )
+            if start < stop
+        ]
+
+    def find_chunk_cuts(self, region: Region) -> list[Cut]:
+        return self.operands[0].find_chunk_cuts(region)  # type: ignore[no-any-return]
+
+    def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
+        self.evaluate_into(region, reader, out := np.empty(get_region_shape(region), self.dtype))
+        return out
+
+    def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
+        (base, faces), (start, stop) = self.operands, region[self.axis]
+        low, high, face_start, face_stop = self._find_ranges(region)
+        for child, child_start, offset, length in (
+            (faces, face_start, 0, low - start),
+            (base, low, low - start, high - low),
+            (faces, face_stop - (stop - high), high - start, stop - high),
+        ):
+            if length:
+                part = replace_range(region, self.axis, child_start, child_start + length)
+                child.evaluate_into(
+                    part, reader, out[(*[slice(None)] * self.axis, slice(offset, offset + length))]
+                )
+
+
 def _has_file(node: Child) -> bool:
     return type(node) is Source or any(map(_has_file, node.get_children()))
 

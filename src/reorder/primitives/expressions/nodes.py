@@ -3,7 +3,7 @@
 from reorder.primitives.expressions import base_nodes
 from reorder.primitives.expressions.elementwise_node import Elementwise
 from reorder.primitives.expressions.graph_nodes import Graph, Reference
-from reorder.primitives.expressions.join_nodes import Concatenate, Overlay
+from reorder.primitives.expressions.join_nodes import Concatenate, Faced, Overlay
 from reorder.primitives.expressions.kernel_nodes import Blockwise, Scan
 from reorder.primitives.expressions.leaf_nodes import Literal, Source, Stored
 from reorder.primitives.expressions.selection_nodes import Gather, Reshape, Strided, Take
@@ -23,6 +23,7 @@ Expression = (
     | Scan
     | Reference
     | Graph
+    | Faced
 )
 
 vars(base_nodes)["Child"] = Expression
