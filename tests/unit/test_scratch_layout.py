@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from reorder.errors import ScratchConflictError, ScratchError
+from reorder.primitives import scratch_arrays, scratch_pages
 from reorder.primitives.block_store import DirectoryBlockStore
 from reorder.primitives.expressions import Source
 from reorder.primitives.payload import Payload
@@ -73,7 +74,8 @@ def test_any_region_and_rows_are_read(tmp_path, seed):
 
 
 def test_halos_and_sparse_rows_read_little_more_than_they_select(tmp_path):
-    array = create_array(tmp_path, np.zeros((48, 192, 192), "f4"), (12, 192, 192), (48, 64, 64))
+    values = np.random.default_rng(0).integers(1 << 32, size=(48, 192, 192), dtype="u4")
+    array = create_array(tmp_path, values, (12, 192, 192), (48, 64, 64))
     with patch.object(
         DirectoryBlockStore, "read_ranges", autospec=True, side_effect=DirectoryBlockStore.read_ranges
     ) as read:
@@ -119,9 +121,55 @@ def test_object_store_receives_one_request_per_object(tmp_path):
     values = np.random.default_rng(0).random((48, 128, 64))
     array = create_array(tmp_path, values, (12, 128, 64), (48, 64, 64))
     read_ranges, rows = DirectoryBlockStore.read_ranges, np.arange(0, 48, 5)
+    array[0:48, 0:1, 0:1]  # This process now has the tables.
     with (
         patch.object(DirectoryBlockStore, "is_remote", True),
         patch.object(DirectoryBlockStore, "read_ranges", autospec=True, side_effect=read_ranges) as read,
     ):
         np.testing.assert_array_equal(array.take_rows(((0, 48), (0, 65), (0, 64)), rows), values[rows, :65])
     assert sum(len(call.args[1]) for call in read.call_args_list) == 4
+
+
+def make_masked_values():
+    values = np.random.default_rng(0).random((16, 64, 128), "f4")
+    values[:, :, 32:96] = np.nan
+    return values
+
+
+@pytest.mark.parametrize("codec", [scratch_pages.LZ4, scratch_pages.SHUFFLED_LZ4])
+def test_masked_values_are_compressed(tmp_path, monkeypatch, codec):
+    monkeypatch.setattr(scratch_arrays, "choose_codec", lambda _: codec)
+    array = create_array(tmp_path, values := make_masked_values(), (8, 64, 128), (16, 64, 128))
+    assert sum(array.store.list_objects().values()) < 0.6 * values.nbytes
+    np.testing.assert_array_equal(array[0:16, 0:64, 0:128], values)
+
+
+def test_writers_of_one_object_may_choose_different_codecs(tmp_path, monkeypatch):
+    monkeypatch.setattr(scratch_arrays, "choose_codec", lambda _: scratch_pages.LZ4)
+    array = create_array(tmp_path, values := make_masked_values(), (8, 64, 128), (16, 32, 128))
+    monkeypatch.setattr(scratch_arrays, "choose_codec", lambda _: scratch_pages.SHUFFLED_LZ4)
+    write_values(array, values)  # The comparison leaves the first tables in this process.
+    array.store.delete_prefix("a")
+    write_values(array, values)
+    np.testing.assert_array_equal(array[0:16, 0:64, 0:128], values)
+
+
+def test_only_a_fast_store_gets_unshuffled_pages():
+    scratch_pages.record_write("fast", 64 << 20, 0.05)
+    scratch_pages.record_write("fast", 64 << 20, 1.0)
+    scratch_pages.record_write("slow", 64 << 20, 1.0)
+    assert scratch_pages.choose_codec("fast") == scratch_pages.LZ4
+    assert scratch_pages.choose_codec("slow") == scratch_pages.SHUFFLED_LZ4
+
+
+def test_any_damaged_byte_of_a_table_or_page_is_reported(tmp_path):
+    array = create_array(tmp_path, make_masked_values()[:2], (2, 64, 128), (2, 64, 128))
+    original = (path := tmp_path / "a" / "0").read_bytes()
+    for position in (*range(2 * scratch_pages.TABLE_ENTRY.size + 20), len(original) - 1):
+        for mask in (0x01, 0x80):
+            path.write_bytes(
+                original[:position] + bytes([original[position] ^ mask]) + original[position + 1 :]
+            )
+            scratch_arrays._table_windows.clear()
+            with pytest.raises(ScratchError):
+                array[0:2, 0:64, 0:128]

@@ -23,6 +23,7 @@ RangeRead = tuple[str, int, memoryview]
 """The key of an object, an offset in it, and the contiguous buffer that receives the bytes from there."""
 
 TEMPORARY_SUFFIX = ".tmp"
+WRITE_BUFFER_BYTES = 512 << 10
 
 
 class TruncatedObjectError(OSError):
@@ -64,6 +65,10 @@ class BlockStore(ABC):
 
         A repeated request cannot tell its own object from an equal one, so a lock needs unique contents.
         """
+
+    def create_object_with_header(self, key: str, header: bytearray, buffers: Iterable[Buffer]) -> bool:
+        """Like create_object, for an object that begins with header. The iteration of buffers fills that."""
+        return self.create_object(key, [header, *buffers])
 
     @abstractmethod
     def read_objects(self, keys: Sequence[str]) -> list[bytes | None]:
@@ -112,15 +117,20 @@ class DirectoryBlockStore(BlockStore):
         return pack_importable(value)
 
     @contextmanager
-    def _write_temporary_file(self, path: str, buffers: Iterable[Buffer], sync: bool) -> Iterator[str]:
+    def _write_temporary_file(
+        self, path: str, buffers: Iterable[Buffer], sync: bool, header: Buffer = b""
+    ) -> Iterator[str]:
         """The block gives the file the name path."""
         directory, temporary_path = os.path.dirname(path), f"{path}.{secrets.token_hex(8)}{TEMPORARY_SUFFIX}"
         try:
             if not os.path.isdir(directory):
                 os.makedirs(directory, exist_ok=True)
                 sync_ancestors(directory)
-            with open(temporary_path, "xb") as file:
+            with open(temporary_path, "xb", buffering=WRITE_BUFFER_BYTES) as file:
+                file.seek(len(header))
                 file.writelines(buffers)
+                file.seek(0)
+                file.write(header)
                 if sync:
                     file.flush()
                     os.fsync(file.fileno())
@@ -139,7 +149,13 @@ class DirectoryBlockStore(BlockStore):
             os.rename(temporary_path, path)
 
     def create_object(self, key: str, buffers: Iterable[Buffer], *, sync: bool = True) -> bool:
-        with self._write_temporary_file(path := self.get_url(key), buffers, sync) as temporary_path:
+        return self._create_file(key, buffers, sync)
+
+    def create_object_with_header(self, key: str, header: bytearray, buffers: Iterable[Buffer]) -> bool:
+        return self._create_file(key, buffers, True, header)
+
+    def _create_file(self, key: str, buffers: Iterable[Buffer], sync: bool, header: Buffer = b"") -> bool:
+        with self._write_temporary_file(path := self.get_url(key), buffers, sync, header) as temporary_path:
             try:
                 os.link(temporary_path, path)
             except FileExistsError:

@@ -1,28 +1,38 @@
 """Writes and reads the objects of one array in scratch.
 
 An object is created once and never replaced. A task that repeats a write succeeds only if the object has its
-bytes, so no late task can change a value. See journal/decisions/scratch.md.
+values, so no late task can change a value. See journal/decisions/scratch.md.
 """
 
 import errno
+import time
 from collections.abc import Iterable, Iterator, Sequence
-from functools import partial
+from itertools import islice
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from xxhash import xxh3_64_intdigest
 
 from reorder.errors import ScratchConflictError, ScratchError
-from reorder.primitives.block_store import BlockStore
+from reorder.primitives.block_store import BlockStore, Buffer, RangeRead
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.expressions import Expression, Source, iterate_leaves
 from reorder.primitives.network_access import network_access
 from reorder.primitives.payload import Payload
 from reorder.primitives.range_merging import read_merged_ranges
-from reorder.primitives.scratch_layout import CHECKSUM_BYTES, Piece, ScratchLayout, Segment
+from reorder.primitives.scratch_layout import PageRead, ScratchLayout, Segment
+from reorder.primitives.scratch_pages import (
+    TABLE_ENTRY,
+    choose_codec,
+    compute_checksum,
+    compute_object_seed,
+    encode_page,
+    load_decoder,
+    record_write,
+)
 from reorder.protocol.grid import (
     Region,
+    get_cell_region,
     get_chunk_counts,
     get_region_shape,
     get_region_slices,
@@ -31,40 +41,65 @@ from reorder.protocol.grid import (
 )
 from reorder.protocol.version import decode_dtype
 
-MAX_BATCH_BYTES = 16 << 20
-"""Of the temporary buffers of the reads that are in flight together."""
+MAX_BATCH_BYTES = 2 << 20
+MAX_REMOTE_BATCH_BYTES = 32 << 20
+"""Of the stored pages that are read together. Only requests to an object store run concurrently."""
+MAX_GROUP_REQUESTS = 1024
+"""Their tables are read together."""
+WINDOW_ENTRY_COUNT = 512
+MAX_CACHED_WINDOWS = 256
 
-_CHECKSUM_DTYPE = np.dtype("<u8")
-_Bytes = NDArray[np.uint8]
+_table_windows: dict[tuple[str, str, int], bytearray] = {}
+"""Parts of the tables that this process has read, by the URL of the store, the key and the first page."""
 
 
-def _view_bytes(values: NDArray[Any]) -> _Bytes:
-    return values.reshape(-1).view(np.uint8)
+def _view_bytes(values: NDArray[Any]) -> memoryview:
+    return values.reshape(-1).view(np.uint8).data
 
 
-class _PageRead(NamedTuple):
-    """Some pages of one segment, and where their rows belong."""
+class _Request(NamedTuple):
+    key: str
+    seed: int
+    page_count: int
+    """Of the object."""
+    read: PageRead
+    target: NDArray[Any]
 
-    piece: Piece
-    pages: NDArray[np.int64]
-    """Increasing."""
-    checksums: NDArray[Any]
-    """Of every page from the first to the last of pages."""
-    values: NDArray[Any]
-    target: NDArray[Any] | None
-    """None if values is a part of the result."""
-    key: tuple[Any, ...]
-    """Selects target from values."""
 
-    def list_ranges(self) -> list[tuple[int, memoryview]]:
-        segment, pages, data = self.piece.segment, self.pages, _view_bytes(self.values).data
-        page_bytes = segment.page_rows * segment.row_bytes
-        ranges = [(segment.offset + CHECKSUM_BYTES * int(pages[0]), _view_bytes(self.checksums).data)]
-        starts = [0, *(np.flatnonzero(np.diff(pages) > 1) + 1).tolist()]
-        for first, end in zip(starts, [*starts[1:], len(pages)], strict=True):
-            offset = segment.values_offset + int(pages[first]) * page_bytes
-            ranges.append((offset, data[first * page_bytes : end * page_bytes]))
-        return ranges
+_Entry = tuple[int, ...]
+"""The fields of TABLE_ENTRY."""
+
+
+class _ObjectEncoder:
+    """Iterating yields the stored pages, each while it is still in the processor's cache, and fills table."""
+
+    def __init__(self, key: str, segments: Sequence[Segment], values: NDArray[Any], codec: int) -> None:
+        self._seed, self._segments, self._values, self._codec = (
+            compute_object_seed(key),
+            segments,
+            values,
+            codec,
+        )
+        self.table = bytearray(TABLE_ENTRY.size * segments[-1].stop_page)
+        self.nbytes = len(self.table)
+        self.seconds = 0.0
+        """Without the time of the consumer."""
+
+    def __iter__(self) -> Iterator[Buffer]:
+        start_time = time.perf_counter()
+        for segment in self._segments:
+            values, size = self._values[get_region_slices(segment.region)], segment.page_bytes
+            view = _view_bytes(np.ascontiguousarray(values))
+            for page, start in enumerate(range(0, len(view), size), segment.first_page):
+                data, codec = encode_page(view[start : start + size], self._codec, values.itemsize)
+                checksum = compute_checksum(data, self._seed, page, codec)
+                TABLE_ENTRY.pack_into(
+                    self.table, TABLE_ENTRY.size * page, self.nbytes, len(data), codec, checksum
+                )
+                self.nbytes += len(data)
+                self.seconds += time.perf_counter() - start_time
+                yield data
+                start_time = time.perf_counter()
 
 
 class ScratchArray:
@@ -79,47 +114,30 @@ class ScratchArray:
     def _get_key(self, object_index: int) -> str:
         return f"{self.prefix}/{object_index}"
 
-    def _compute_checksums(self, key: str, segment: Segment, pages: Sequence[int], data: _Bytes) -> list[int]:
-        """The seed ties a page to its object and position."""
-        seed, view = xxh3_64_intdigest(key.encode(), segment.offset) >> 1, data.data
-        size = segment.page_rows * segment.row_bytes
-        return [
-            xxh3_64_intdigest(view[index * size : (index + 1) * size], seed + page)
-            for index, page in enumerate(pages)
-        ]
-
     def write_block(self, first_block: tuple[int, ...], context: TaskContext, values: NDArray[Any]) -> None:
         """The kernel of a stage with one tile per object, starting at the index first_block of objects."""
         network_access.require_network()  # Only an executor that is not confined can create a file.
         indices = map(sum, zip(first_block, context.tile_index, strict=True))
         object_index = ravel_index(indices, get_chunk_counts(self.layout.objects))
-        key, encode_object = self._get_key(object_index), partial(self._encode_object, object_index, values)
+        key, url = self._get_key(object_index), self.store.url
+        encoder = _ObjectEncoder(key, self.layout.list_segments(object_index), values, choose_codec(url))
+        start_time = time.perf_counter()
         try:
-            is_equal = self.store.create_object(key, encode_object()) or self._has_bytes(key, encode_object())
+            is_created = self.store.create_object_with_header(key, encoder.table, encoder)
         except Exception as error:
             is_full = isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)
             state = "is full" if is_full else "failed"
-            raise ScratchError(f"scratch={self.store.url!r} {state} while writing {key}: {error}") from error
-        if not is_equal:
+            raise ScratchError(f"scratch={url!r} {state} while writing {key}: {error}") from error
+        record_write(url, encoder.nbytes, time.perf_counter() - start_time - encoder.seconds)
+        if not (is_created or self._has_values(object_index, values)):
             raise ScratchConflictError(
-                f"a repeated task returned other values than {key} in scratch={self.store.url!r} has"
+                f"a repeated task returned other values than {key} in scratch={url!r} has"
             )
         context.outputs[0][...] = 0
 
-    def _encode_object(self, object_index: int, values: NDArray[Any]) -> Iterator[memoryview]:
-        """A file receives each segment while it is still in the processor's cache."""
-        key = self._get_key(object_index)
-        for segment in self.layout.list_segments(object_index):
-            data = _view_bytes(np.ascontiguousarray(values[get_region_slices(segment.region)]))
-            checksums = self._compute_checksums(key, segment, range(segment.page_count), data)
-            yield _view_bytes(np.array(checksums, _CHECKSUM_DTYPE)).data
-            yield data.data
-
-    def _has_bytes(self, key: str, buffers: Iterator[memoryview]) -> bool:
-        expected = b"".join(buffers)
-        actual = bytearray(len(expected))
-        self.store.read_ranges([(key, 0, memoryview(actual))])
-        return actual == expected
+    def _has_values(self, object_index: int, values: NDArray[Any]) -> bool:
+        stored = self[get_region_slices(get_cell_region(self.layout.objects, object_index))]
+        return _view_bytes(stored) == _view_bytes(np.ascontiguousarray(values))
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         region = tuple([(item.start, item.stop) for item in slices])
@@ -133,52 +151,92 @@ class ScratchArray:
         return out
 
     def read_into(self, region: Region, out: NDArray[Any], rows: NDArray[np.int64] | None = None) -> None:
-        batch, nbytes = list[_PageRead](), 0
-        for piece in self.layout.iterate_pieces(region):
-            if read := self._plan_read(piece, region, rows, out):
-                batch.append(read)
-                nbytes += 0 if read.target is None else read.values.nbytes
-            if nbytes >= MAX_BATCH_BYTES:
-                self._read_pages(batch)
-                batch, nbytes = [], 0
-        self._read_pages(batch)
+        try:
+            self._read_region(region, out, rows)
+        except ScratchError:
+            # find_failures writes a deleted array again, and may choose other codecs.
+            _table_windows.clear()
+            self._read_region(region, out, rows)
 
-    def _plan_read(
-        self, piece: Piece, region: Region, rows: NDArray[np.int64] | None, out: NDArray[Any]
-    ) -> _PageRead | None:
-        segment, dtype = piece.segment, decode_dtype(self.dtype_code)
-        target_key = [
-            slice(start + at - first, stop + at - first)
-            for (start, stop), at, (first, _) in zip(piece.region, piece.origin, region, strict=True)
-        ]
-        key: list[Any] = [
-            slice(start - first, stop - first)
-            for (start, stop), (first, _) in zip(piece.region, segment.region, strict=True)
-        ]
-        if rows is None:
-            pages = np.arange(key[0].start // segment.page_rows, -(-key[0].stop // segment.page_rows))
-            skipped_count = int(pages[0]) * segment.page_rows
-            key[0] = slice(key[0].start - skipped_count, key[0].stop - skipped_count)
-        else:
-            first, end = rows.searchsorted(np.add(piece.region[0], piece.origin[0])).tolist()
-            if first == end:
-                return None
-            positions = rows[first:end] - (piece.origin[0] + segment.region[0][0])
-            pages, ranks = np.unique(positions // segment.page_rows, return_inverse=True)
-            target_key[0], key[0] = (
-                slice(first, end),
-                ranks * segment.page_rows + positions % segment.page_rows,
-            )
-        missing_count = max(0, (int(pages[-1]) + 1) * segment.page_rows - segment.row_count)
-        shape = (len(pages) * segment.page_rows - missing_count, *get_region_shape(segment.region)[1:])
-        target, checksums = out[tuple(target_key)], np.empty(pages[-1] - pages[0] + 1, _CHECKSUM_DTYPE)
-        if target.shape == shape and target.dtype == dtype and target.flags.c_contiguous:
-            return _PageRead(piece, pages, checksums, target, None, ())
-        return _PageRead(piece, pages, checksums, np.empty(shape, dtype), target, tuple(key))
+    def _read_region(self, region: Region, out: NDArray[Any], rows: NDArray[np.int64] | None) -> None:
+        requests, dtype = self._iterate_requests(region, out, rows), decode_dtype(self.dtype_code)
+        max_bytes = MAX_REMOTE_BATCH_BYTES if self.store.is_remote else MAX_BATCH_BYTES
+        while group := list(islice(requests, MAX_GROUP_REQUESTS)):
+            batch, nbytes = list[tuple[_Request, list[_Entry]]](), 0
+            for request, entries in zip(group, self._read_tables(group), strict=True):
+                batch.append((request, entries))
+                nbytes += sum([entry[1] for entry in entries])
+                if nbytes >= max_bytes or request is group[-1]:
+                    self._read_pages(batch, nbytes, dtype)
+                    batch, nbytes = [], 0
 
-    def _read_pages(self, reads: Sequence[_PageRead]) -> None:
-        keys = [self._get_key(read.piece.object_index) for read in reads]
-        ranges = [(key, *item) for key, read in zip(keys, reads, strict=True) for item in read.list_ranges()]
+    def _iterate_requests(
+        self, region: Region, out: NDArray[Any], rows: NDArray[np.int64] | None
+    ) -> Iterator[_Request]:
+        for object_index, page_count, slices, reads in self.layout.plan_reads(region, rows):
+            key, part = self._get_key(object_index), out[slices]
+            seed = compute_object_seed(key)
+            for read in reads:
+                yield _Request(key, seed, page_count, read, part[read.target_key])
+
+    def _read_tables(self, requests: Sequence[_Request]) -> list[list[_Entry]]:
+        """Return the entries of the pages of each request."""
+        windows, result = self._load_table_windows(requests), []
+        for key, _, _, read, _ in requests:
+            entries = []
+            for page in read.pages:
+                index = page % WINDOW_ENTRY_COUNT
+                entries.append(
+                    entry := TABLE_ENTRY.unpack_from(windows[key, page - index], TABLE_ENTRY.size * index)
+                )
+                if entry[1] > read.page_bytes:
+                    raise self._make_read_error(f"is damaged (the table of {key} has an invalid size)")
+            result.append(entries)
+        return result
+
+    def _load_table_windows(self, requests: Sequence[_Request]) -> dict[tuple[str, int], bytearray]:
+        url, windows, ranges = self.store.url, dict[tuple[str, int], bytearray](), list[RangeRead]()
+        for key, _, page_count, (pages, *_), _ in requests:
+            for first in range(pages[0] - pages[0] % WINDOW_ENTRY_COUNT, pages[-1] + 1, WINDOW_ENTRY_COUNT):
+                if (key, first) not in windows:
+                    if (window := _table_windows.pop((url, key, first), None)) is None:
+                        window = bytearray(TABLE_ENTRY.size * min(WINDOW_ENTRY_COUNT, page_count - first))
+                        ranges.append((key, TABLE_ENTRY.size * first, memoryview(window)))
+                    windows[key, first] = window
+        if ranges:
+            self._read_ranges(ranges)
+        _table_windows.update({(url, *name): window for name, window in windows.items()})
+        for name in list(_table_windows)[:-MAX_CACHED_WINDOWS]:
+            _table_windows.pop(name, None)
+        return windows
+
+    def _read_pages(
+        self, batch: Sequence[tuple[_Request, list[_Entry]]], nbytes: int, dtype: np.dtype[Any]
+    ) -> None:
+        buffer, position = np.empty(nbytes, np.uint8).data, 0
+        runs: list[list[Any]] = []  # The key, start and stop in the object, and the start in buffer.
+        for (key, *_), entries in batch:
+            for offset, size, _, _ in entries:
+                if runs and runs[-1][2] == offset and runs[-1][0] == key:
+                    runs[-1][2] += size
+                else:
+                    runs.append([key, offset, offset + size, position])
+                position += size
+        self._read_ranges([(key, start, buffer[at : at + stop - start]) for key, start, stop, at in runs])
+        position = 0
+        for (key, seed, _, (pages, page_bytes, shape, source_key, _), target), entries in batch:
+            is_direct = source_key is None and target.flags.c_contiguous and target.dtype == dtype
+            values = target if is_direct else np.empty(shape, dtype)
+            view, start = _view_bytes(values), 0
+            for page, (_, size, codec, checksum) in zip(pages, entries, strict=True):
+                data = buffer[position : (position := position + size)]
+                if compute_checksum(data, seed, page, codec) != checksum:
+                    raise self._make_read_error(f"is damaged (a checksum of {key} does not match)")
+                load_decoder(codec)(data, view[start : (start := start + page_bytes)])
+            if not is_direct:
+                target[...] = values if source_key is None else values[source_key]
+
+    def _read_ranges(self, ranges: Sequence[RangeRead]) -> None:
         try:
             if self.store.is_remote:
                 read_merged_ranges(self.store, ranges)
@@ -186,13 +244,6 @@ class ScratchArray:
                 self.store.read_ranges(ranges)
         except Exception as error:
             raise self._make_read_error(f"cannot be read ({type(error).__name__}: {error})") from error
-        for key, read in zip(keys, reads, strict=True):
-            data = _view_bytes(read.values)
-            checksums = self._compute_checksums(key, read.piece.segment, read.pages.tolist(), data)
-            if checksums != read.checksums[read.pages - read.pages[0]].tolist():
-                raise self._make_read_error(f"is damaged (a checksum of {key} does not match)")
-            if read.target is not None:
-                read.target[...] = read.values[read.key]
 
     def _make_read_error(self, state: str) -> ScratchError:
         return ScratchError(

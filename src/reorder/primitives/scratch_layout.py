@@ -1,15 +1,18 @@
-"""The byte layout of the objects of an array in scratch. It follows from two grids, so no index is stored.
+"""The pages of the objects of an array in scratch. They follow from two grids.
 
 An object holds one cell of the grid `objects`. It is a sequence of *fragments*, its intersections with the
 cells of the grid `ranges`, in C order. A fragment is a sequence of *segments*: all of its values, and then a
-copy of each face that a neighbor's halo can include. A segment is one checksum for each *page* of rows along
-axis 0, followed by its values in C order.
+copy of each face that a neighbor's halo can include. A segment is a sequence of *pages*, each of which has
+some rows along axis 0 in C order. scratch_pages has the bytes of a page.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import lru_cache
 from math import prod
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from reorder.primitives.tiling import merge_runs, slice_grid
 from reorder.protocol.grid import (
@@ -22,13 +25,19 @@ from reorder.protocol.grid import (
     get_chunk_counts,
     get_grid_shape,
     get_region_shape,
+    get_relative_slices,
     make_full_region,
     replace_range,
     split_region,
 )
 
-CHECKSUM_BYTES = 8
 MIN_PAGE_BYTES = 8 << 10
+"""A row of this size is a page by itself, so that a selection of rows can skip the others."""
+SHARED_PAGE_BYTES = 64 << 10
+"""Of a page of smaller rows."""
+MAX_READ_BYTES = 512 << 10
+"""Of the pages that are decoded together. They stay in the processor's cache until they have been copied."""
+MAX_CACHED_ROW_COUNT = 64
 MIN_FACED_LENGTH = 16
 """The faces of a shorter axis would add more than an eighth to its fragment."""
 MIN_WIDE_FACED_LENGTH = 64
@@ -54,7 +63,8 @@ def get_read_units(ranges: Grid) -> Grid:
 class Segment(NamedTuple):
     region: Region
     """Relative to its object."""
-    offset: int
+    first_page: int
+    """Its index in the object."""
     row_bytes: int
     page_rows: int
 
@@ -63,23 +73,35 @@ class Segment(NamedTuple):
         return self.region[0][1] - self.region[0][0]
 
     @property
-    def page_count(self) -> int:
-        return -(-self.row_count // self.page_rows)
+    def page_bytes(self) -> int:
+        """The last page can be shorter."""
+        return self.page_rows * self.row_bytes
 
     @property
-    def values_offset(self) -> int:
-        return self.offset + CHECKSUM_BYTES * self.page_count
+    def stop_page(self) -> int:
+        return self.first_page - (-self.row_count // self.page_rows)
 
 
-class Piece(NamedTuple):
-    """The part of a region that one segment holds."""
+class PageRead(NamedTuple):
+    """Some pages of one segment, and where their values belong."""
 
-    object_index: int
-    segment: Segment
-    region: Region
-    """Relative to the object."""
-    origin: tuple[int, ...]
-    """Of the object."""
+    pages: Sequence[int]
+    """Increasing indices in the object."""
+    page_bytes: int
+    shape: tuple[int, ...]
+    """Of the concatenated pages."""
+    source_key: tuple[Any, ...] | None
+    """Selects from those. None selects all."""
+    target_key: tuple[slice, ...]
+    """Relative to the part of the result that the object holds."""
+
+
+class _Fragments(NamedTuple):
+    """Of one object."""
+
+    grid: Grid
+    itemsize: int
+    face_axes: tuple[int, ...]
 
 
 class ScratchLayout(NamedTuple):
@@ -88,43 +110,104 @@ class ScratchLayout(NamedTuple):
     itemsize: int
     has_faces: bool
 
-    def _get_fragments(self, object_index: int) -> tuple[Grid, list[list[Segment]]]:
+    def _get_fragments(self, object_region: Region) -> _Fragments:
         counts = get_chunk_counts(self.ranges)
         face_axes = tuple([axis for axis in range(1, len(counts)) if self.has_faces and counts[axis] > 1])
-        grid = slice_grid(self.ranges, get_cell_region(self.objects, object_index))
-        return grid, _plan_fragments(grid, self.itemsize, face_axes)
+        return _Fragments(slice_grid(self.ranges, object_region), self.itemsize, face_axes)
 
     def list_segments(self, object_index: int) -> list[Segment]:
-        return [segment for fragment in self._get_fragments(object_index)[1] for segment in fragment]
+        fragments = self._get_fragments(get_cell_region(self.objects, object_index))
+        return [segment for fragment in _plan_segments(fragments) for segment in fragment]
 
-    def iterate_pieces(self, region: Region) -> Iterator[Piece]:
-        """Partition region. Each piece comes from the smallest segment that contains it."""
+    def plan_reads(
+        self, region: Region, rows: NDArray[np.int64] | None
+    ) -> Iterator[tuple[int, int, tuple[slice, ...], list[PageRead]]]:
+        """For each object that region needs, yield its index, page count, part of the result, and reads.
+
+        rows are increasing indices, which replace the range of region on axis 0.
+        """
         for object_index, overlap in split_region(self.objects, region):
-            origin = tuple([start for start, _ in get_cell_region(self.objects, object_index)])
-            grid, fragments = self._get_fragments(object_index)
-            relative = tuple(
-                [(start - at, stop - at) for (start, stop), at in zip(overlap, origin, strict=True)]
-            )
-            for index, part in split_region(grid, relative):
-                whole, *faces = fragments[index]
-                segment = next((face for face in faces if contains_region(face.region, part)), whole)
-                yield Piece(object_index, segment, part, origin)
+            slices, row_data = get_relative_slices(overlap, region), None
+            if rows is not None:
+                first, end = rows.searchsorted(overlap[0]).tolist()
+                if first == end:
+                    continue
+                slices, row_data = (
+                    (slice(first, end), *slices[1:]),
+                    (rows[first:end] - overlap[0][0]).tobytes(),
+                )
+            cell = get_cell_region(self.objects, object_index)
+            relative = [(start - at, stop - at) for (start, stop), (at, _) in zip(overlap, cell, strict=True)]
+            is_cached = row_data is None or len(row_data) <= 8 * MAX_CACHED_ROW_COUNT
+            fragments = self._get_fragments(cell)
+            reads = (_plan_cached_reads if is_cached else _plan_reads)(fragments, tuple(relative), row_data)
+            yield object_index, _plan_segments(fragments)[-1][-1].stop_page, slices, reads
 
 
 @lru_cache(maxsize=256)
-def _plan_fragments(grid: Grid, itemsize: int, face_axes: tuple[int, ...]) -> list[list[Segment]]:
-    fragments, offset = [], 0
-    for _, whole in split_region(grid, make_full_region(get_grid_shape(grid))):
+def _plan_segments(fragments: _Fragments) -> list[list[Segment]]:
+    result, page_count = [], 0
+    for _, whole in split_region(fragments.grid, make_full_region(get_grid_shape(fragments.grid))):
         regions = [whole]
-        for axis in face_axes:
+        for axis in fragments.face_axes:
             start, stop = whole[axis]
             if width := get_face_width(stop - start):
                 regions.append(replace_range(whole, axis, start, start + width))
                 regions.append(replace_range(whole, axis, stop - width, stop))
         segments = []
         for region in regions:
-            row_bytes = itemsize * prod(get_region_shape(region)[1:])
-            segments.append(segment := Segment(region, offset, row_bytes, -(-MIN_PAGE_BYTES // row_bytes)))
-            offset = segment.values_offset + segment.row_count * row_bytes
-        fragments.append(segments)
-    return fragments
+            row_bytes = fragments.itemsize * prod(get_region_shape(region)[1:])
+            page_rows = 1 if row_bytes >= MIN_PAGE_BYTES else SHARED_PAGE_BYTES // row_bytes
+            segments.append(Segment(region, page_count, row_bytes, page_rows))
+            page_count = segments[-1].stop_page
+        result.append(segments)
+    return result
+
+
+def _plan_reads(fragments: _Fragments, region: Region, row_data: bytes | None) -> list[PageRead]:
+    """Each part of region comes from the smallest segment that contains it.
+
+    row_data has the selected rows as int64 values, relative to region.
+    """
+    reads, all_segments = [], _plan_segments(fragments)
+    rows = None if row_data is None else np.frombuffer(row_data, np.int64) + region[0][0]
+    for index, part in split_region(fragments.grid, region):
+        whole, *faces = all_segments[index]
+        segment = next((face for face in faces if contains_region(face.region, part)), whole)
+        (start, stop), origin = part[0], segment.region[0][0]
+        step = segment.page_rows * max(1, MAX_READ_BYTES // segment.page_bytes)
+        for first in range(start - (start - origin) % step, stop, step):
+            piece = replace_range(part, 0, max(start, first), min(stop, first + step))
+            if read := _plan_piece(segment, piece, region, rows):
+                reads.append(read)
+    return reads
+
+
+_plan_cached_reads = lru_cache(maxsize=64)(_plan_reads)
+"""The objects that a task reads usually differ only in their position on axis 0."""
+
+
+def _plan_piece(
+    segment: Segment, piece: Region, region: Region, rows: NDArray[np.int64] | None
+) -> PageRead | None:
+    source_key: list[Any] = list(get_relative_slices(piece, segment.region))
+    target_key, page_rows = list(get_relative_slices(piece, region)), segment.page_rows
+    pages: Sequence[int]
+    if rows is None:
+        start, stop = source_key[0].start, source_key[0].stop
+        pages = range(segment.first_page + start // page_rows, segment.first_page - (-stop // page_rows))
+        source_key[0] = slice(start % page_rows, start % page_rows + stop - start)
+    else:
+        first, end = rows.searchsorted(piece[0]).tolist()
+        if first == end:
+            return None
+        positions = rows[first:end] - segment.region[0][0]
+        indices, ranks = np.unique(positions // page_rows, return_inverse=True)
+        pages = (indices + segment.first_page).tolist()
+        source_key[0], target_key[0] = ranks * page_rows + positions % page_rows, slice(first, end)
+    missing_count = max(0, (pages[-1] - segment.first_page + 1) * page_rows - segment.row_count)
+    shape = (len(pages) * page_rows - missing_count, *get_region_shape(segment.region)[1:])
+    is_whole = shape == tuple([item.stop - item.start for item in target_key])
+    return PageRead(
+        pages, segment.page_bytes, shape, None if is_whole else tuple(source_key), tuple(target_key)
+    )
