@@ -19,7 +19,6 @@ from reorder.primitives.execution import TaskContext
 from reorder.primitives.expressions import Expression, Source, iterate_leaves
 from reorder.primitives.network_access import network_access
 from reorder.primitives.payload import Payload
-from reorder.primitives.range_merging import read_merged_ranges
 from reorder.primitives.scratch_layout import PageRead, ScratchLayout, Segment
 from reorder.primitives.scratch_pages import (
     TABLE_ENTRY,
@@ -238,10 +237,7 @@ class ScratchArray:
 
     def _read_ranges(self, ranges: Sequence[RangeRead]) -> None:
         try:
-            if self.store.is_remote:
-                read_merged_ranges(self.store, ranges)
-            else:
-                self.store.read_ranges(ranges)
+            self.store.read_ranges(ranges)
         except Exception as error:
             raise self._make_read_error(f"cannot be read ({type(error).__name__}: {error})") from error
 

@@ -11,7 +11,8 @@ from zarr.abc.store import RangeByteRequest
 from reorder.files.locations import resolve_location
 from reorder.files.object_store.clients import make_client
 from reorder.files.object_store.credentials import pack_source
-from reorder.files.object_store.event_loop import run_concurrently, wait_for
+from reorder.files.object_store.event_loop import run_concurrently, run_in_threads, wait_for
+from reorder.files.object_store.range_groups import group_ranges
 from reorder.files.object_store.store_client import StoreClient
 from reorder.primitives.block_store import BlockStore, Buffer, DirectoryBlockStore, RangeRead
 from reorder.primitives.payload import Payload
@@ -47,10 +48,10 @@ class ObjectBlockStore(BlockStore):
         return pack_source(value)
 
     def put_object(self, key: str, buffers: Iterable[Buffer], *, sync: bool = True) -> None:
-        wait_for(self._client.write_object(key, b"".join(buffers)))
+        self._client.upload_object(key, list(buffers))
 
     def create_object(self, key: str, buffers: Iterable[Buffer], *, sync: bool = True) -> bool:
-        return wait_for(self._client.create_or_read(key, data := b"".join(buffers))) == data
+        return self._client.upload_new_object(key, list(buffers))
 
     def read_objects(self, keys: Sequence[str]) -> list[bytes | None]:
         contents: dict[str, bytes | None] = {}
@@ -62,13 +63,14 @@ class ObjectBlockStore(BlockStore):
         return [contents[key] for key in keys]
 
     def read_ranges(self, ranges: Sequence[RangeRead]) -> None:
-        wait_for(run_concurrently(self._read_range, [item for item in ranges if item[2].nbytes]))
+        run_in_threads(self._read_group, group_ranges(ranges))
 
-    async def _read_range(self, item: RangeRead) -> None:
-        key, offset, buffer = item
-        stop = offset + buffer.nbytes
+    def _read_group(self, group: Sequence[RangeRead]) -> None:
+        if self._client.download_ranges(group):
+            return
+        key, start, stop = group[0][0], group[0][1], group[-1][1] + len(group[-1][2])
         try:
-            data = await self._client.read_object(key, RangeByteRequest(offset, stop))
+            data = wait_for(self._client.read_object(key, RangeByteRequest(start, stop)))
         except OSError as error:
             metadata = getattr(error.__cause__, "response", {}).get("ResponseMetadata", {})
             if metadata.get("HTTPStatusCode") != _UNSATISFIABLE_RANGE_STATUS:
@@ -76,9 +78,10 @@ class ObjectBlockStore(BlockStore):
             data = b""
         if data is None:
             raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), self.get_url(key))
-        if len(data) != buffer.nbytes:
+        if len(data) != stop - start:
             raise self._make_truncation_error(key, stop)
-        buffer.cast("B")[:] = data
+        for _, offset, buffer in group:
+            buffer[:] = memoryview(data)[offset - start : offset - start + len(buffer)]
 
     def list_objects(self, prefix: str = "") -> dict[str, int]:
         return {key: info.size or 0 for key, info in wait_for(self._client.list_objects(prefix)).items()}

@@ -2,7 +2,8 @@
 
 import asyncio
 import threading
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, Generic, TypeVar
 
@@ -34,6 +35,15 @@ async def run_concurrently(
     await asyncio.gather(*[run_calls() for _ in range(limit)])
     if errors:
         raise errors[0]
+
+
+def run_in_threads(function: Callable[[Item], object], items: Sequence[Item]) -> None:
+    """Like run_concurrently, for a blocking function."""
+    if len(items) == 1:
+        function(items[0])
+        return
+    with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS, "reorder-requests") as pool:
+        list(pool.map(function, items))
 
 
 def wait_for(coroutine: Coroutine[Any, Any, Item]) -> Item:

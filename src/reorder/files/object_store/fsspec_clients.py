@@ -3,11 +3,11 @@
 import errno
 import posixpath
 import secrets
-from collections.abc import Collection, Hashable, Mapping
+from collections.abc import Collection, Hashable, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
 from email.utils import parsedate_to_datetime
-from functools import lru_cache
+from functools import lru_cache, partial
 from importlib import import_module
 from typing import Any
 from weakref import WeakSet
@@ -18,6 +18,12 @@ from zarr.storage import FsspecStore
 from reorder.files.backend_source import ReaderIdentity, identify_reader
 from reorder.files.locations import get_protocols, is_cache, join_key
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_concurrently, wait_for
+from reorder.files.object_store.s3_transfers import (
+    S3Transfers,
+    TransferError,
+    get_transfers,
+    register_handlers,
+)
 from reorder.files.object_store.store_client import (
     ObjectInfo,
     StoreClient,
@@ -26,11 +32,11 @@ from reorder.files.object_store.store_client import (
     translate_transient_errors,
 )
 from reorder.files.object_store.tar_members import serialize_tar_reads
+from reorder.primitives.block_store import Buffer, RangeRead
 from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.s3_variables import add_s3_variables
 
 _MAX_S3_DELETE_COUNT = 1000
-_MAX_S3_PART_BYTES = 1 << 30
 _MAX_IMMEDIATE_BODY_BYTES = 32 << 20
 """A larger body waits for the service's consent ("100 Continue"), which costs a round trip."""
 _UPLOAD_TOKEN_NAME = "reorder-upload"
@@ -231,9 +237,9 @@ class S3Client(FsspecClient):
         """s3fs adds those of s3_additional_kwargs that method accepts."""
         file_system = await _connect_file_system(self.store.fs)
         bucket, path, _ = file_system.split_path(self._get_path(key))
-        if "Body" in options:
-            events = (await file_system.get_s3(bucket)).meta.events
-            events.register("before-sign.s3", _remove_expectation, unique_id="reorder-expectation")
+        client = await file_system.get_s3(bucket)
+        client.meta.events.register("before-sign.s3", _remove_expectation, unique_id="reorder-expectation")
+        register_handlers(client)
         return await file_system._call_s3(method, Bucket=bucket, Key=path, **file_system.req_kw, **options)
 
     async def read_with_version(
@@ -268,6 +274,37 @@ class S3Client(FsspecClient):
             if getattr(error.__cause__, "response", {}).get("Error", {}).get("Code") == "PreconditionFailed":
                 raise FileExistsError(self.get_url(key)) from error
             raise
+
+    def _get_transfers(self) -> S3Transfers:
+        return get_transfers(_widen_connection_pool(self.store.fs))
+
+    def download_object(self, key: str, byte_range: ByteRequest | None) -> tuple[bytes | None, str | None]:
+        call, headers = partial(self._call_object, key=key), _get_range_option(byte_range)
+        with suppress(TransferError):
+            return self._get_transfers().read_object(call, self._get_path(key), headers)
+        return super().download_object(key, byte_range)
+
+    def download_ranges(self, ranges: Sequence[RangeRead]) -> bool:
+        call = partial(self._call_object, key=(key := ranges[0][0]))
+        with suppress(TransferError):
+            self._get_transfers().read_ranges(call, self._get_path(key), ranges)
+            return True
+        return False
+
+    def _send_body(self, method: str, key: str, buffers: Sequence[Buffer], **options: Any) -> str | None:
+        """Return the ETag, or None if the request must be repeated through s3fs."""
+        call = partial(self._call_object, key=key)
+        with suppress(TransferError):
+            return self._get_transfers().send_body(call, method, buffers, **options)
+        return None
+
+    def upload_object(self, key: str, buffers: Sequence[Buffer]) -> None:
+        if self._send_body("put_object", key, buffers) is None:
+            super().upload_object(key, buffers)
+
+    def upload_new_object(self, key: str, buffers: Sequence[Buffer]) -> bool:
+        tag = self._send_body("put_object", key, buffers, IfNoneMatch="*")
+        return tag is not None or super().upload_new_object(key, buffers)
 
     async def read_version(self, key: str) -> str:
         return make_object_info(await self._call_object("head_object", key)).version
@@ -347,15 +384,11 @@ class S3Client(FsspecClient):
         response = await self._call_object("create_multipart_upload", key, Metadata=metadata)
         return Upload(response["UploadId"], token)
 
-    async def send_parts(self, key: str, upload: Upload, data: bytes) -> Upload:
-        tags = []
-        for number, start in enumerate(range(0, len(data), _MAX_S3_PART_BYTES), 1):
-            part = data[start : start + _MAX_S3_PART_BYTES]
-            response = await self._call_object(
-                "upload_part", key, UploadId=upload.id, PartNumber=number, Body=part
-            )
-            tags.append(response["ETag"])
-        return upload._replace(part_tags=tuple(tags))
+    def upload_part(self, key: str, upload: Upload, number: int, buffers: Sequence[Buffer]) -> str:
+        options = {"UploadId": upload.id, "PartNumber": number}
+        if (tag := self._send_body("upload_part", key, buffers, **options)) is None:
+            tag = wait_for(self._call_object("upload_part", key, Body=b"".join(buffers), **options))["ETag"]
+        return str(tag)
 
     async def confirm_uploads(
         self, uploads: Mapping[str, Upload], other_uploads: dict[str, str] | None = None

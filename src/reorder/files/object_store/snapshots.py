@@ -48,7 +48,7 @@ class StoredObject:
     def read_all(self, byte_range: ByteRequest | None = None) -> bytes:
         self.version_hashes.append(None)
         try:
-            data, version = wait_for(self._client.read_with_version(self._key, byte_range))
+            data, version = self._client.download_object(self._key, byte_range)
         except Exception as error:
             raise RequestError(_make_request_error(self._client, self._key, error)) from None
         if data is None:

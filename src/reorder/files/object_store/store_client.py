@@ -4,7 +4,7 @@ The libraries below the store handle credentials and retries.
 """
 
 import asyncio
-from collections.abc import Collection, Hashable, Iterator, Mapping
+from collections.abc import Collection, Hashable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 
@@ -15,8 +15,9 @@ from zarr.storage import MemoryStore
 
 from reorder.files.backend_source import ReaderIdentity, identify_reader
 from reorder.files.locations import join_key
-from reorder.files.object_store.event_loop import run_all, run_concurrently
+from reorder.files.object_store.event_loop import run_all, run_concurrently, wait_for
 from reorder.files.zarr_keys import NODE_METADATA_NAMES, is_foreign_entry
+from reorder.primitives import block_store
 from reorder.primitives.public_pickles import remove_credentials
 
 _VERSION_FIELDS = ("ETag", "etag", "e_tag", "generation", "mtime", "last_modified", "Last-Modified")
@@ -205,12 +206,43 @@ class StoreClient:
             else:
                 return data
 
+    # The blocking methods are for large bodies. Call them in any thread but that of the event loop.
+
+    def download_object(self, key: str, byte_range: ByteRequest | None) -> tuple[bytes | None, str | None]:
+        """Like read_with_version."""
+        return wait_for(self.read_with_version(key, byte_range))
+
+    def download_ranges(self, ranges: Sequence[block_store.RangeRead]) -> bool:
+        """Fill the buffers of bytes with one request, or return False and leave that to read_object.
+
+        All have one key, and each begins at or after the end of the previous one.
+        """
+        return False
+
+    def upload_object(self, key: str, buffers: Sequence[block_store.Buffer]) -> None:
+        """Like write_object."""
+        wait_for(self.write_object(key, b"".join(buffers)))
+
+    def upload_new_object(self, key: str, buffers: Sequence[block_store.Buffer]) -> bool:
+        """Like create_or_read, but return whether the object has the bytes of buffers."""
+        return wait_for(self.create_or_read(key, data := b"".join(buffers))) == data
+
     # A client with has_uploads implements the remaining methods.
 
     async def begin_upload(self, key: str) -> Upload:
         raise NotImplementedError
 
     async def send_parts(self, key: str, upload: Upload, data: bytes) -> Upload:
+        starts, tags = range(0, len(data), 1 << 30), []
+        for number, start in enumerate(starts, 1):
+            part = memoryview(data)[start : start + starts.step]
+            tags.append(await asyncio.to_thread(self.upload_part, key, upload, number, [part]))
+        return upload._replace(part_tags=tuple(tags))
+
+    def upload_part(
+        self, key: str, upload: Upload, number: int, buffers: Sequence[block_store.Buffer]
+    ) -> str:
+        """Block until the part is stored, and return its tag."""
         raise NotImplementedError
 
     async def confirm_uploads(
