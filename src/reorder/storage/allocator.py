@@ -52,6 +52,15 @@ class ExtentAllocator:
             stop = next_stop
         self._add_extent(start, stop)
 
+    def move_down(self, start: int, size: int) -> int:
+        """Move an allocated range to the start of the free extent before it, and return its new start."""
+        if (new_start := self.start_by_stop.get(start)) is None:
+            return start
+        self._remove_extent(new_start, start)
+        self.used_bytes += start - new_start
+        self.free(new_start + size, start - new_start)
+        return new_start
+
     def get_free_stop(self, start: int) -> int | None:
         """Return the stop of the free extent that begins at start, if there is one."""
         if start == self.frontier < self.limit:

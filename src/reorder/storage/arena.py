@@ -67,10 +67,19 @@ class MemoryArena(Arena):
                 self.peak_bytes = self.allocator.used_bytes
             if offset + size > self._max_frontier:
                 self._max_frontier = offset + size
-            if self._trimmable_chunks or self._trimmed_chunks:
-                self._trimmable_chunks.difference_update(get_chunks(offset, size))
-                self._trimmed_chunks.difference_update(get_chunks(offset, size))
+            self._record_use(offset, size)
         return offset
+
+    def move_down(self, offset: int, size: int) -> int:
+        """Like ExtentAllocator.move_down. The caller copies the bytes."""
+        self._recent_chunks.update(get_chunks(offset, size))
+        self._record_use(offset := self.allocator.move_down(offset, size), size)
+        return offset
+
+    def _record_use(self, offset: int, size: int) -> None:
+        if self._trimmable_chunks or self._trimmed_chunks:
+            self._trimmable_chunks.difference_update(get_chunks(offset, size))
+            self._trimmed_chunks.difference_update(get_chunks(offset, size))
 
     def get_unbacked_bytes(self) -> int:
         untouched_bytes = self.allocator.limit - self._max_frontier

@@ -11,6 +11,7 @@ from reorder.protocol.messages import Location
 from reorder.protocol.version import BlockKey
 from reorder.storage.arena import MemoryArena, OverflowArena
 from reorder.storage.block import Block, Segment
+from reorder.storage.compaction import compact_arena
 from reorder.storage.copier import Copier
 from reorder.storage.interface import CACHE_VERSION_ID, Buffer, StorageFullError
 from reorder.storage.mapping import round_up
@@ -93,7 +94,7 @@ class BlockStore:
             try:
                 return self._allocate_overflow(nbytes)
             except StorageFullError:
-                if not has_cached_blocks:
+                if not (has_cached_blocks or (may_use_memory and compact_arena(self._table, size))):
                     raise
             self.discard_version(CACHE_VERSION_ID)
             return self.allocate(nbytes, spare_bytes)

@@ -1,0 +1,38 @@
+"""An allocation that fits in the free bytes of a fragmented arena, on a node without a disk."""
+
+import pytest
+
+from reorder.storage.interface import StorageFullError
+from tests.unit.storage_harness import MIB, StoreHarness, make_bytes
+
+KEYS = [(1, index) for index in range(8)]
+SIZES = [MIB, 3 * MIB - 100] * 4
+
+
+@pytest.fixture
+def harness(tmp_path):
+    """Four blocks of 3 MiB remain, each after 1 MiB of free memory."""
+    with StoreHarness(tmp_path, 16 * MIB, 0) as harness:
+        for key, nbytes in zip(KEYS, SIZES, strict=True):
+            harness.put(key, nbytes)
+        for key in KEYS[::2]:
+            harness.store.discard(key)
+        yield harness
+        assert all(harness.read(key) == make_bytes(key, SIZES[1]) for key in KEYS[1::2])
+
+
+@pytest.mark.parametrize("mebibytes", [2, 3, 4])
+def test_allocation_moves_as_few_blocks_as_possible(harness, mebibytes):
+    locations = {harness.get_location(key).offset for key in KEYS[1::2]}
+    harness.put((2, 0), mebibytes * MIB)
+    assert harness.read((2, 0)) == make_bytes((2, 0), mebibytes * MIB)
+    assert len({harness.get_location(key).offset for key in KEYS[1::2]} - locations) == mebibytes - 1
+
+
+def test_pinned_block_stays_at_its_location(harness):
+    location = harness.store.acquire(KEYS[3]).location
+    with pytest.raises(StorageFullError):
+        harness.store.allocate(3 * MIB)
+    harness.put((2, 0), 2 * MIB)
+    harness.put((2, 1), 2 * MIB)
+    assert harness.get_location(KEYS[3]) == location
