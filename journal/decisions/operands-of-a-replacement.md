@@ -11,7 +11,7 @@ no name refers to the old one.
 | **Advance the snapshot, and return the operands on request** | |
 
 The old `x` was never gone. It is an operand of the description, so its blocks are in the snapshot, on two disks. Only a way to name them was
-missing, and `Client.recover_operands` is that. No guess decides a lifetime, and no program of release 0.4 raises.
+missing, and `Client.recover_operands` is that. If `x` was a view, it returns the view and then its base. No guess decides a lifetime, and no program of release 0.4 raises.
 
 A sync still stores a possible replacement that fits, so that the usual accumulation loop may delete each file after its sync. A result in
 scratch keeps no operands, so only that still holds back the snapshot.

@@ -17,6 +17,7 @@ import numpy as np
 
 from reorder.array.core.array import Array
 from reorder.array.core.lowering import create_array, make_literal
+from reorder.array.core.stored_operands import list_stored_operands
 from reorder.array.core.views import ComponentView, ReshapeView, StridedView, apply_view
 from reorder.dashboard.history import SessionHistory
 from reorder.deploy.batch.client_checks import (
@@ -56,7 +57,7 @@ from reorder.notebook.progress import ProgressBar
 from reorder.notebook.summaries import render_session
 from reorder.notebook.tracebacks import configure_tracebacks
 from reorder.notebook.variable_files import VariableDirectory
-from reorder.primitives.expressions import Expression, Source, Stored, get_versions
+from reorder.primitives.expressions import Expression, Source
 from reorder.primitives.payload import Payload
 from reorder.primitives.tiling import make_single_tile
 from reorder.protocol.version import encode_dtype
@@ -404,11 +405,13 @@ class Client:
     def recover_operands(self, array: Array) -> list[Array]:
         """Return the stored arrays in the expression of array, such as the old x after `x = x + opened`.
 
-        They can be read even if array cannot, because its file has been removed or changed.
+        They can be read even if array cannot, because its file has been removed or changed. An operand that
+        is a view, such as `x[::-1]`, is returned as that view, followed by the array that stores its values.
         """
+        if not isinstance(array, Array):
+            raise TypeError(f"array must be a reorder.Array, not {type(array).__name__}")
         with self.session.begin_launch("recover_operands") as launch:
-            versions = dict.fromkeys(get_versions(array.get_expression()))
-            return [create_array(launch, Stored(version), version.blocks) for version in versions]
+            return [create_array(launch, *item) for item in list_stored_operands(array.get_expression())]
 
     def recover_variables(self) -> dict[str, Any]:
         """Take over the arrays and xarray objects of an earlier notebook kernel, keyed by variable name.

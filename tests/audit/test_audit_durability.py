@@ -200,6 +200,23 @@ def test_replacement_that_does_not_fit_keeps_the_old_value_durable(cluster, tmp_
             np.testing.assert_array_equal(old_state, np.arange(1 << 17), strict=True)
 
 
+@pytest.mark.long
+def test_recovered_operand_that_was_a_view_has_the_values_of_the_view(cluster, tmp_path):
+    values = np.arange(2 << 17).reshape(2, -1)
+    with ro.connect(cluster) as client:
+        state = ro.asarray(values)[1, ::-1]
+        client.sync(durable=True)
+        state = state + open_oversized_array(tmp_path / "day")
+        client.sync()
+        shutil.rmtree(tmp_path / "day")
+        cluster.restart()
+        old_state, base = client.recover_operands(state)
+        np.testing.assert_array_equal(old_state, values[1, ::-1], strict=True)
+        np.testing.assert_array_equal(base, values, strict=True)
+        with pytest.raises(TypeError, match="not ndarray"):
+            client.recover_operands(values)
+
+
 def test_unreadable_result_does_not_fail_a_sync(cluster, tmp_path):
     with ro.connect(cluster) as client:
         state = upload_ones()
