@@ -16,9 +16,8 @@
   loop reached 13,080 descriptors, and now 155. Releasing in the waits for the driver thread failed too, because safe launches do not wait.
 - **Cost:** CPU time of a collection in a background thread once netCDF4 is imported, on a loaded machine: 0.12 to 0.18 ms instead of 0.07 ms for
   the youngest generation, and 0.86 s instead of 0.47 s for all of 3 million objects. With one scan per type, that was 0.25 ms and 1.41 s.
-- **Remainder:** A file manager of an older generation whose last reference is in a young cycle is still finalized by the collecting thread, under
-  xarray's lock. Another library's later callback permits a thread switch, in which a file could be opened and dropped. Threads of other libraries,
-  such as Zarr's event loop, collect as they do without `reorder`.
+- **Remainder:** Another library's later callback permits a thread switch, in which a file could be opened and dropped. Threads of libraries other than
+  Zarr and fsspec collect as they do without `reorder`. A [review](../measurements/review-of-changed-fault-tests.md) closed two more routes.
 - **Test:** `tests/known_issues/test_netcdf_finalizers.py`.
 - **Audit hooks:** Two tests of a full run raised "began inside another launch". `gc.get_objects` runs the process's audit hooks, of which opening a file
   through an engine installs one. The main thread then ran while the list of a younger generation held a launch's exit function, whose finalizer

@@ -6,12 +6,18 @@ import subprocess
 import sys
 import threading
 import weakref
+from urllib.request import urlopen
 
+import numpy as np
 import pytest
+import xarray as xr
+from xarray.backends.locks import NETCDFC_LOCK
 
 import reorder as ro
+from reorder.dashboard import server
 from reorder.driver.frontend.session import get_session
 from reorder.driver.netcdf_finalizers import MAX_PROMOTED_FILE_COUNT
+from reorder.files import netcdf_source
 
 
 @pytest.mark.long
@@ -111,6 +117,66 @@ def test_collection_in_the_driver_thread_retains_no_other_object():
     finally:
         gc.enable()
     assert reference_counts == {2}
+
+
+@pytest.fixture
+def disabled_collector():
+    gc.disable()
+    yield
+    gc.enable()
+
+
+@pytest.mark.usefixtures("client", "disabled_collector")
+def test_driver_thread_closes_no_file_of_an_old_manager_in_a_young_cycle(tmp_path):
+    pytest.importorskip("netCDF4")
+    xr.Dataset({"t": ("x", [1.0])}).to_netcdf(tmp_path / "a.nc", engine="netcdf4")
+    store = xr.backends.NetCDF4DataStore.open(tmp_path / "a.nc")
+    file, backend = store.ds, get_session().backend
+    gc.collect()
+    cycle = [store]  # Such as the frame of a traceback.
+    cycle.append(cycle)
+    del store, cycle
+    for _ in range(2):
+        backend.post_call(gc.collect, 0)
+    backend.post_call((is_collected := threading.Event()).set)
+    is_collected.wait()
+    assert file.isopen()
+    gc.collect()
+    assert not file.isopen()
+
+
+@pytest.mark.usefixtures("disabled_collector")
+def test_dashboard_request_closes_no_netcdf_file(client, tmp_path, monkeypatch):
+    netcdf, thread_names, link = pytest.importorskip("netCDF4"), [], client.dashboard_link
+    is_token = server._RequestHandler._is_token
+    monkeypatch.setattr(server._RequestHandler, "_is_token", lambda *args: (gc.collect(), is_token(*args))[1])
+    dataset = netcdf.Dataset(tmp_path / "a.nc", "w")
+    dataset.createVariable("t", "f4")
+    weakref.finalize(dataset, lambda: thread_names.append(threading.current_thread().name))
+    del dataset
+    urlopen(link).close()
+    gc.collect()
+    assert thread_names == ["MainThread"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client reads the file without the lock")
+@pytest.mark.usefixtures("client")
+def test_inputs_of_a_fault_are_read_under_the_lock_of_xarray(tmp_path, monkeypatch):
+    def read_variable(*args, original=netcdf_source.read_variable):
+        lock_states.append(NETCDFC_LOCK.locked())
+        return original(*args)
+
+    pytest.importorskip("netCDF4")
+    xr.Dataset({"t": ("x", np.ones(4))}).to_netcdf(
+        tmp_path / "a.nc", format="NETCDF3_64BIT", engine="netcdf4"
+    )
+    with xr.open_dataset(tmp_path / "a.nc", chunks={}, chunked_array_type="reorder") as dataset:
+        with pytest.raises(ZeroDivisionError) as caught:
+            ro.map_blocks(lambda tile: 1 // 0, dataset.t.data, dtype=float).compute()
+        lock_states = []
+        monkeypatch.setattr(netcdf_source, "read_variable", read_variable)
+        _inputs = ro.get_fault(caught.value).inputs
+    assert all(lock_states)
 
 
 AUDITED_COLLECTION_SCRIPT = """

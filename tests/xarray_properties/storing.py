@@ -128,6 +128,7 @@ def round_trip_zarr(draw):
     "locks.get_dask_scheduler",
     "writers.get_dask_scheduler",
     "NetCDF4DataStore.prepare_variable",
+    "CachingFileManager.__del__",
     "CachingFileManager.__init__",
     "CachingFileManager._optional_lock",
     "CombinedLock.__enter__",

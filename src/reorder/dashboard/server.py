@@ -40,6 +40,10 @@ class DashboardServer(ThreadingTCPServer):
             target=self.serve_forever, args=[3600], name="reorder-dashboard", daemon=True
         ).start()
 
+    def process_request_thread(self, request: Any, client_address: Any) -> None:
+        threading.current_thread().name = "reorder-dashboard-request"  # See driver.netcdf_finalizers.
+        super().process_request_thread(request, client_address)
+
     def format_link(self) -> str:
         """Return the URL for the user's browser. On JupyterHub it is a path of jupyter-server-proxy."""
         host = socket.gethostname() if self._host in ("0.0.0.0", "::") else self._host

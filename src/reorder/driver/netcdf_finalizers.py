@@ -7,11 +7,15 @@ import gc
 import operator
 import sys
 import threading
+from collections.abc import Callable
 from itertools import chain, compress, starmap
 from typing import Any
 
 MAX_PROMOTED_FILE_COUNT = 128
 """A retained file moves to an older generation, so this many open ones cause a full collection."""
+
+BACKGROUND_THREAD_PREFIXES = ("reorder-", "fsspecIO", "zarr_")
+"""The threads of fsspec and Zarr also serve the checkpoint and scratch threads."""
 
 _retained: dict[str, Any] = {}
 """The key "start" has the retained files. A collection in a user's thread overwrites them with its info."""
@@ -19,7 +23,25 @@ _promoted_ids: set[int] = set()
 
 
 def _is_background_thread() -> bool:
-    return threading.current_thread().name.startswith("reorder-")
+    return threading.current_thread().name.startswith(BACKGROUND_THREAD_PREFIXES)
+
+
+class _PostponedCall:
+    """A reference cycle, so the next collection finalizes it."""
+
+    def __init__(self, function: Callable[[], object]) -> None:
+        self._function, self._cycle = function, self
+
+    def __del__(self) -> None:
+        call_in_user_thread(self._function)
+
+
+def call_in_user_thread(function: Callable[[], object]) -> None:
+    """Call function now, or from a background thread at the next collection in a user's thread."""
+    if _is_background_thread():
+        _PostponedCall(function)
+    else:
+        function()
 
 
 def _handle_collection(phase: str, info: dict[str, int]) -> None:

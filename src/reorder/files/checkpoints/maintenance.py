@@ -60,7 +60,7 @@ def verify_checkpoint(store: BlockStore, number: int, verified_ids: set[ObjectId
             yield f"{key}: {error}"
             continue
         items = [item for item in enumerate(box_ids) if item[1] not in verified_ids]
-        with ThreadPoolExecutor(MAX_VERIFYING_THREADS) as pool:
+        with ThreadPoolExecutor(MAX_VERIFYING_THREADS, "reorder-checkpoint") as pool:
             messages = pool.map(partial(_verify_box, store, entry.layout), items)
             for (_, object_id), message in zip(items, messages, strict=True):
                 if message is None:

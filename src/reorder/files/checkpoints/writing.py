@@ -171,7 +171,7 @@ class _Write:
                 return self._write_table(key, sink, reports[sink.array_index])
             return self._write_table(key, sink, sink.write_region(make_full_region(array.shape), array))
 
-        with ThreadPoolExecutor(MAX_CLIENT_THREADS) as pool:
+        with ThreadPoolExecutor(MAX_CLIENT_THREADS, "reorder-checkpoint") as pool:
             entries.update(zip(sinks, pool.map(finish_array, sinks), strict=True))
         self._check_objects_visible()
         return entries

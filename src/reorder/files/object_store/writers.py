@@ -50,7 +50,7 @@ def write_objects(client: StoreClient, prefix: str, writes: Iterable[FileWrite])
     def send_object(key: str, data: bytes) -> None:
         wait_for(client.write_object(key, data))
 
-    with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:
+    with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS, "reorder-requests") as pool:
         window = _RequestWindow(pool)
         for name, buffers in writes:
             data = b"".join(buffers)
@@ -102,7 +102,7 @@ class UploadWriter(NamedTuple):
         def send_parts(key: str, beginning: Future[Upload], data: bytes) -> None:
             report.uploads[key] = wait_for(client.send_parts(key, beginning.result(), data))
 
-        with ThreadPoolExecutor(2 * MAX_CONCURRENT_REQUESTS) as pool:
+        with ThreadPoolExecutor(2 * MAX_CONCURRENT_REQUESTS, "reorder-requests") as pool:
             window = _RequestWindow(pool)
             try:
                 for key, buffers in _separate_removals(self.prefix, writes, report):

@@ -7,6 +7,7 @@ import os
 import re
 import shutil
 import stat
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
@@ -31,7 +32,10 @@ def sync_tree(path: str) -> None:
 
 def remove_tree(path: str) -> None:
     """Remove what can be removed. Interrupted in the main thread, rmtree would close a descriptor twice."""
-    call_in_threads(partial(shutil.rmtree, ignore_errors=True), [path])
+    if threading.current_thread() is threading.main_thread():
+        call_in_threads(partial(shutil.rmtree, ignore_errors=True), [path])
+    else:  # A background thread must not start an unnamed one. See driver.netcdf_finalizers.
+        shutil.rmtree(path, ignore_errors=True)
 
 
 def call_in_threads(function: Callable[[str], object], paths: list[str]) -> None:

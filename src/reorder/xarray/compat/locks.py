@@ -17,6 +17,7 @@ from xarray.backends import CachingFileManager
 from xarray.backends.locks import CombinedLock, SerializableLock
 
 from reorder.driver.frontend.atomic import Step, apply_steps, plan_assignments
+from reorder.driver.netcdf_finalizers import call_in_user_thread
 from reorder.xarray.compat.patching import Original, Patch
 
 _REENTRANT_SLOTS = ("__weakref__", "_count", "_lock", "_owner")
@@ -83,7 +84,13 @@ def get_optional_lock(original: Original, manager: Any, needs_lock: bool) -> Any
     return manager._lock if needs_lock else nullcontext()
 
 
+def finalize_manager(original: Original, manager: Any) -> None:
+    """The lock does not make a close in a background thread safe, since xarray reads metadata without it."""
+    call_in_user_thread(partial(original, manager))
+
+
 PATCHES = [
+    Patch(CachingFileManager, "__del__", finalize_manager),
     *[Patch(owner, "__enter__", make_enter_function) for owner in (CombinedLock, SerializableLock)],
     *[Patch(owner, "__exit__", make_exit_function) for owner in (CombinedLock, SerializableLock)],
     Patch(CachingFileManager, "_optional_lock", get_optional_lock),
