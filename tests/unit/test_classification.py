@@ -120,6 +120,13 @@ def test_anything_else_is_not_stateless(function):
     assert not is_stateless(function)
 
 
+def test_only_a_local_function_of_an_installed_module_can_be_stateless(monkeypatch):
+    namespace = {"__name__": "numpy.lib"}
+    exec("def add_one(tile): return tile + 1\ndef make_function(): return lambda tile: tile + 1", namespace)
+    monkeypatch.setattr(np.lib, "add_one", namespace["add_one"], raising=False)
+    assert is_stateless(namespace["make_function"]()) and not is_stateless(namespace["add_one"])
+
+
 def test_captured_values_are_classified_at_each_launch():
     def add_operand(tile):
         return tile + operand

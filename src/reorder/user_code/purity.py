@@ -155,9 +155,10 @@ def list_runtime_members(value: Any) -> list[Any] | None:
 
 
 def _list_function_parts(function: FunctionType) -> list[Any] | None:
-    """An installed function is pickled by name, so a node may run other code than this process has."""
+    """An installed function that has a name is pickled by it, so a node may run other code for it."""
     code = function.__code__
-    if vars(function) or is_installed_module(function.__module__) or not _is_code_pure(code):
+    has_importable_name = is_installed_module(function.__module__) and "<" not in function.__qualname__
+    if vars(function) or has_importable_name or not _is_code_pure(code):
         return None
     facts = analyze_code(code, code.co_filename)
     _, global_values, cell_values, _ = get_function_state(function, facts)
