@@ -18,7 +18,7 @@ def make_arrays(codes):
 
 def test_selection_equals_where():
     arrays = make_arrays("? u1 i2 i8 u8 f2 f4 >f4 f8 g c8")
-    choices = [*arrays, NUMBERS[::-1, ::-1], True, 3, 0.1, np.nan, np.float32(2), np.array(7, "i1")]
+    choices = [*arrays, NUMBERS[::-1, ::-1], True, 0, -0.0, 3, 0.1, np.nan, np.float32(2), np.array(7, "i1")]
     mask = np.random.default_rng(0).random(NUMBERS.shape) < 0.5
     for condition, first, second in product([mask, mask * 2.5], choices, choices):
         actual, expected = select_values(condition, first, second), np.where(condition, first, second)

@@ -4,8 +4,8 @@ import pytest
 from reorder.executor.digests import OutputHasher
 from reorder.primitives.digests import compute_digest
 from reorder.primitives.execution import PROGRESS_BYTES, BlockRun, PartReader
-from reorder.primitives.expressions import Stored
-from reorder.primitives.payload import pack_object
+from reorder.primitives.expressions import Stored, make_map
+from reorder.primitives.payload import pack_importable, pack_object
 from reorder.primitives.stage import Loop, Operand, Output, Stage, make_identity_axes
 from reorder.protocol.grid import get_chunk_counts, make_regular_chunks
 from reorder.protocol.version import Placement, Version
@@ -57,4 +57,25 @@ def test_the_digest_does_not_depend_on_how_the_block_was_written(tile_shape, fun
     progress = memoryview(bytearray(PROGRESS_BYTES)).cast("q")
     BlockRun(stage, 0, reader, [output], progress, hasher.get_consumer()).run_kernel(function)
     assert (output == function(values)).all()
+    assert hasher.compute_digest() == compute_digest([output], 7)
+
+
+@pytest.mark.parametrize("input_block_shape", [(1000, 700), (130, 700), (1000, 300)])
+@pytest.mark.parametrize("function", [None, np.sqrt, np.round])
+def test_the_digest_of_an_expression_does_not_depend_on_its_strips(input_block_shape, function):
+    values, output = np.arange(700_000.0).reshape(1000, 700), np.empty((1000, 700))
+    blocks, axes = tuple(map(make_regular_chunks, values.shape, input_block_shape)), make_identity_axes(2)
+    version = Version(1, "<f8", blocks, Placement(int(np.prod(get_chunk_counts(blocks))), 1, 0), 1)
+    expression, whole, placement = Stored(version), (((1000, 1),), ((700, 1),)), Placement(1, 1, 0)
+    if function:
+        expression = make_map(values.shape, "<f8", (expression,), pack_importable(function))
+    stage = Stage(
+        Loop(whole, (((1, 1),),) * 2, placement),
+        (Operand(expression, axes),),
+        (Output(Version(2, "<f8", whole, placement, 2), axes),),
+    )
+    parts = {(1, block): (((0, 1000), (0, 700)), values) for block in range(version.placement.block_count)}
+    hasher, progress = OutputHasher([output], 7), memoryview(bytearray(PROGRESS_BYTES)).cast("q")
+    BlockRun(stage, 0, PartReader(parts), [output], progress, hasher.get_consumer()).run_kernel(None)
+    assert (output == (function(values) if function else values)).all()
     assert hasher.compute_digest() == compute_digest([output], 7)

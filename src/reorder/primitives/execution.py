@@ -21,6 +21,7 @@ from reorder.primitives.expressions import (
     evaluate_into,
     evaluate_region,
     evaluate_regions,
+    has_source,
 )
 from reorder.primitives.expressions.traversal import iterate_leaves
 from reorder.primitives.kernel_results import BLOCK_ERROR_ATTRIBUTE, store_values
@@ -164,6 +165,15 @@ class RegionReader:
             self._values = self.evaluate_piece(self.region)
         return self._values if piece == self.region else self._values[get_relative_slices(piece, self.region)]
 
+    def narrow_region(self, region: Region) -> "RegionReader":
+        """Return a reader of a part of self.region, which never evaluates more than that part."""
+        reader = RegionReader(self._expression, region, self._reader)
+        reader.is_piecewise &= not has_source(self._expression)
+        return reader
+
+    def release_values(self) -> None:
+        self._values = None
+
     def evaluate_piece(self, piece: Region) -> NDArray[Any]:
         """Like read, but never evaluate more than piece. For a file, piece should consist of whole chunks."""
         return evaluate_region(self._expression, piece, self._reader)
@@ -188,6 +198,8 @@ class _KernelCaller:
             self.kernel = TileCopier(kernel, stage.takes_context + self.unused_count, manifest.code_digest)
         self.copy_result: Callable[[NDArray[Any], NDArray[Any]], None] = copy_rows
         """For a result that has the dtype and shape of the only output."""
+        self.consume_piece: PieceConsumer | None = None
+        """As in BlockRun, for a stage without a kernel."""
 
     def compute_box(
         self, tile_ranges: Region, inputs: Sequence[Any], outputs: Sequence[NDArray[Any]]
@@ -196,7 +208,7 @@ class _KernelCaller:
         if self.kernel is None:
             operand = stage.operands[0]
             region = operand.get_region(stage.loop, tile_ranges)
-            evaluate_into(operand.expression, region, self._reader, outputs[0])
+            evaluate_into(operand.expression, region, self._reader, outputs[0], self.consume_piece)
             return
         context = [TaskContext(stage, tile_ranges, outputs)] if stage.takes_context else []
         try:
@@ -336,6 +348,7 @@ class BlockRun:
                     or has_consecutive_tiles(self._stage.outputs[0].axes, self._tile_ranges)
                 ):
                     caller.copy_result = partial(copy_in_pieces, self._consume_piece)
+                    caller.consume_piece = self._consume_piece
                 if self._stage.per_tile:
                     return self._run_tiles(caller, self._inputs, on_failure)
                 try:
@@ -344,7 +357,7 @@ class BlockRun:
                 except Exception as block_error:
                     error = block_error
             assert error is not None
-            caller.copy_result = copy_rows
+            caller.copy_result, caller.consume_piece = copy_rows, None
             return self._locate_failures(caller, error, on_failure)
         finally:
             del error  # Its traceback refers to this frame.

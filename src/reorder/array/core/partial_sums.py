@@ -1,6 +1,7 @@
 """Lowers a function that is additive over some axes to one partial result per block, and their sum."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from itertools import starmap
 from math import prod
 from typing import Any
 
@@ -31,13 +32,16 @@ from reorder.array.core.partial_results import (
 from reorder.array.core.streaming import PieceGrid, plan_pieces, plan_streaming_loop
 from reorder.driver.launch import Launch
 from reorder.primitives.execution import RegionReader, TaskContext
-from reorder.primitives.expressions import has_source
+from reorder.primitives.expressions import Elementwise, has_source
 from reorder.primitives.planning import ClusterShape
 from reorder.primitives.regions import slice_array
 from reorder.primitives.stage import Loop, Operand
+from reorder.primitives.strips import REDUCTION_STRIP_ELEMENTS, iterate_series
 from reorder.primitives.tiling import get_tile_elements, make_single_tile, subdivide_tiles
 from reorder.protocol.grid import (
+    Region,
     get_grid_shape,
+    get_region_shape,
     get_relative_slices,
 )
 
@@ -56,30 +60,92 @@ def _reshape_partial_sum(function: Callable[..., Any], context: TaskContext, *bl
     return np.reshape(function(*blocks), context.outputs[0].shape)
 
 
+def _get_operand_region(operand: Operand, reader: RegionReader, box: Region) -> Region:
+    """Return the part of operand that box of the loop reads."""
+    spans = zip(reader.region, operand.axes, strict=True)
+    return tuple([span if axis is None else box[axis.loop_axis] for span, axis in spans])
+
+
+def _has_temporaries(operands: Sequence[Operand], loop: Loop, dtype: np.dtype[Any]) -> bool:
+    """Return whether a main operand is computed, or is cast to dtype."""
+    return any(
+        (type(item.expression) is Elementwise or item.expression.dtype != dtype) and _spans_loop(item, loop)
+        for item in operands
+    )
+
+
+def _iterate_strip_sums(
+    function: Callable[..., Any],
+    summed_axes: AxisTuple,
+    box: Region,
+    operands: Sequence[Operand],
+    readers: Sequence[RegionReader],
+) -> Iterator[tuple[list[slice], Any]]:
+    """Yield the slices of the kept axes of box, and the result of function, for cache-sized strips of box."""
+    readers = [
+        reader.narrow_region(_get_operand_region(operand, reader, box))
+        for operand, reader in zip(operands, readers, strict=True)
+    ]
+    ranges = list(starmap(range, box))
+    for key in iterate_series(get_region_shape(box), summed_axes, REDUCTION_STRIP_ELEMENTS):
+        strip = tuple([(span[part].start, span[part].stop) for span, part in zip(ranges, key, strict=True)])
+        # The rounding depends on the strides, which differ between a computed and a cached operand.
+        blocks = [
+            np.asarray(reader.read(_get_operand_region(operand, reader, strip)), order="C")
+            for operand, reader in zip(operands, readers, strict=True)
+        ]
+        yield [part for axis, part in enumerate(key) if axis not in summed_axes], function(*blocks)
+
+
+def _view_kept_axes(context: TaskContext, summed_axes: AxisTuple) -> NDArray[Any]:
+    """Return the output without the summed axes of the loop."""
+    (output,) = context.outputs
+    trailing_ndim = sum(axis is None for axis in context.stage.outputs[0].axes)
+    shape = [stop - start for axis, (start, stop) in enumerate(context.region) if axis not in summed_axes]
+    return output.reshape((*shape, *output.shape[output.ndim - trailing_ndim :]), copy=False)
+
+
+def _sum_strips(
+    function: Callable[..., Any], summed_axes: AxisTuple, context: TaskContext, *readers: RegionReader
+) -> Any:
+    """Like _reshape_partial_sum, without temporaries of the size of the block."""
+    stage = context.stage
+    if not _has_temporaries(stage.operands, stage.loop, context.outputs[0].dtype):
+        return _reshape_partial_sum(
+            function, context, *[item.evaluate_piece(item.region) for item in readers]
+        )
+    output = _view_kept_axes(context, summed_axes)
+    for key, result in _iterate_strip_sums(function, summed_axes, context.region, stage.operands, readers):
+        target = slice_array(output, key)
+        target[...] = np.reshape(result, target.shape)
+    return None
+
+
 def _sum_pieces(
-    function: Callable[..., Any], pieces: PieceGrid, context: TaskContext, *readers: RegionReader
+    function: Callable[..., Any],
+    pieces: PieceGrid,
+    has_strips: bool,
+    context: TaskContext,
+    *readers: RegionReader,
 ) -> None:
     """Like _reshape_partial_sum, for a block that is read in pieces."""
     region, summed_axes = context.region, pieces.reduced_axes
     kept_axes = [axis for axis in range(len(region)) if axis not in summed_axes]
-    (output,) = context.outputs
-    trailing_ndim = sum(axis is None for axis in context.stage.outputs[0].axes)
-    shape = [region[axis][1] - region[axis][0] for axis in kept_axes]
-    output = output.reshape((*shape, *output.shape[output.ndim - trailing_ndim :]), copy=False)
+    output, operands = _view_kept_axes(context, summed_axes), context.stage.operands
     dtype = np.promote_types(output.dtype, float) if output.dtype.kind in "fc" else output.dtype
     for lane, lane_pieces in pieces.iterate_lanes(region):
         slices = get_relative_slices(lane, region)
         target = slice_array(output, [slices[axis] for axis in kept_axes])
         total = np.zeros(target.shape, dtype)
         for piece in lane_pieces:
+            if has_strips:
+                for key, result in _iterate_strip_sums(function, summed_axes, piece, operands, readers):
+                    part = slice_array(total, key)
+                    part += np.reshape(result, part.shape)
+                continue
             blocks = [
-                reader.evaluate_piece(
-                    tuple(
-                        span if axis is None else piece[axis.loop_axis]
-                        for span, axis in zip(reader.region, operand.axes, strict=True)
-                    )
-                )
-                for reader, operand in zip(readers, context.stage.operands, strict=True)
+                reader.evaluate_piece(_get_operand_region(operand, reader, piece))
+                for reader, operand in zip(readers, operands, strict=True)
             ]
             total += np.reshape(function(*blocks), total.shape)
             del blocks
@@ -115,26 +181,32 @@ def add_block_sum(
     summed_axes: Sequence[int],
     trailing_shape: tuple[int, ...],
     dtype: np.dtype[Any],
+    allows_strips: bool = False,
 ) -> Tiled:
     """Add up function(*operands) over the blocks along summed_axes of the loop.
 
     function returns the other axes of the loop followed by trailing_shape, and so does the result.
+    allows_strips says that a call of function has little cost besides that per element of the loop.
     """
     is_streaming = any(has_source(item.expression) and _spans_loop(item, loop) for item in operands)
-    kernel = pack_kernel(_reshape_partial_sum, function)
+    has_strips = allows_strips and _has_temporaries(operands, loop, dtype)
     if is_streaming:
         state_bytes = max(1, prod(trailing_shape) * dtype.itemsize)
         loop = plan_streaming_loop(launch, loop.tiles, operands, summed_axes, state_bytes)
-        kernel = pack_kernel(
-            _sum_pieces, function, plan_pieces(launch.session.cluster_shape, loop.tiles, summed_axes)
-        )
-    elif pieces := _divide_large_tiles(launch.session.cluster_shape, loop, operands, summed_axes):
-        is_streaming, kernel = True, pack_kernel(_sum_pieces, function, pieces)
+        pieces: PieceGrid | None = plan_pieces(launch.session.cluster_shape, loop.tiles, summed_axes)
+    else:
+        pieces = _divide_large_tiles(launch.session.cluster_shape, loop, operands, summed_axes)
+    if pieces is not None:
+        kernel = pack_kernel(_sum_pieces, function, pieces, has_strips)
+    elif allows_strips:  # Fusion may still replace a stored operand by its expression.
+        kernel = pack_kernel(_sum_strips, function, tuple(summed_axes))
+    else:
+        kernel = pack_kernel(_reshape_partial_sum, function)
     plan = PartialResults(
         _SumReducer(), tuple(summed_axes), (dtype,), (dtype,), trailing_shape=trailing_shape
     )
     (result,) = add_partial_results(
-        launch, plan, loop, lambda _: kernel, operands, lazy_operands=is_streaming
+        launch, plan, loop, lambda _: kernel, operands, lazy_operands=pieces is not None or allows_strips
     )
     return Tiled(result, (*get_result_tiles(loop.tiles, plan.axes, False), *make_single_tile(trailing_shape)))
 

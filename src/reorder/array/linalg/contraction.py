@@ -33,6 +33,7 @@ from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.expressions import BoxContext, Strided, get_nbytes, get_structure_key, has_source
 from reorder.primitives.planning import get_output_blocks
 from reorder.primitives.stage import AxisMap, Loop, Operand, make_identity_axes
+from reorder.primitives.strips import REDUCTION_STRIP_ELEMENTS
 from reorder.primitives.tiling import get_max_chunk
 from reorder.protocol.grid import get_chunk_counts, get_grid_shape, make_regular_chunks
 from reorder.protocol.version import Placement
@@ -164,6 +165,18 @@ def _read_same_regions(loop: Loop, operands: Sequence[Operand]) -> bool:
     return first == second
 
 
+def _has_negligible_factors(
+    inputs: Sequence[tuple[Tiled, Subscripts]], sizes: Mapping[Hashable, int], loop_labels: Subscripts
+) -> bool:
+    """Return whether the operands that do not span the loop are small, so that each strip can read them."""
+    loop_size = _count_elements(loop_labels, sizes)
+    return loop_size > REDUCTION_STRIP_ELEMENTS and all(
+        prod(value.shape) <= NEGLIGIBLE_ELEMENTS
+        or (prod(value.shape) == loop_size and set(labels) == set(loop_labels))
+        for value, labels in inputs
+    )
+
+
 def _call_with_duplicate(function: Callable[..., Any], block: Any) -> Any:
     """Given one buffer twice, NumPy calls BLAS's syrk, which computes only half of a symmetric product."""
     block = np.ascontiguousarray(block)
@@ -196,6 +209,7 @@ def _add_contraction(
         [axis for axis, label in enumerate(loop_labels) if label not in output],
         tuple(sizes[label] for label in trailing),
         dtype,
+        plan is not None and _has_negligible_factors(inputs, sizes, loop_labels),
     )
     order = tuple(map(stored_labels.index, output))
     tiles = [result.tiles[axis] for axis in order]

@@ -36,7 +36,7 @@ from reorder.array.core.views import (
 from reorder.array.elementwise.functions import store_output
 from reorder.array.manipulation.merged_selections import merge_selections
 from reorder.driver.launch import Launch
-from reorder.primitives.expressions import Concatenate, Expression, iterate_nodes
+from reorder.primitives.expressions import Concatenate, Expression, Stored, iterate_nodes
 from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.tiling import get_max_chunk, merge_runs
 from reorder.protocol.grid import Grid, encode_chunks, make_regular_chunks
@@ -201,6 +201,9 @@ def pad(array: Array, pad_width: Any, mode: Any = "constant", **options: Any) ->
             tiles[axis] = merge_runs(
                 [(expression.shape[axis], 1)] if is_whole else [(before, 1), *tiles[axis], (after, 1)]
             )
+        if type(array.get_expression()) is Stored and prod(expression.shape) <= 2 * array.size:
+            # Like a copy, it shares the blocks of array. A stencil would assemble its halos in any case.
+            return make_array(launch, expression, tuple(tiles), get_policy(launch).is_oversized(expression))
         return _create_joined(launch, expression, tuple(tiles))
 
 

@@ -4,7 +4,7 @@ A reducer turns values into a state, merges states, and finishes a state into th
 """
 
 import warnings
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from dataclasses import dataclass
 from math import prod
 from typing import Any, ClassVar, Protocol
@@ -226,12 +226,26 @@ def _find_constants(values: NDArray[Any], axes: AxisTuple, mask: Any, count: NDA
     return _find_equal_extrema(np.fmin, np.fmax, values, axes, mask)
 
 
+def _find_extrema(
+    minimum: np.ufunc, maximum: np.ufunc, values: NDArray[Any], axes: AxisTuple, mask: Any
+) -> tuple[NDArray[Any], NDArray[Any]]:
+    low = minimum.reduce(values, axes, keepdims=True, initial=np.inf, where=mask)
+    return low, maximum.reduce(values, axes, keepdims=True, initial=-np.inf, where=mask)
+
+
 def _find_equal_extrema(
     minimum: np.ufunc, maximum: np.ufunc, values: NDArray[Any], axes: AxisTuple, mask: Any
 ) -> NDArray[Any]:
-    low = minimum.reduce(values, axes, keepdims=True, initial=np.inf, where=mask)
-    high = maximum.reduce(values, axes, keepdims=True, initial=-np.inf, where=mask)
+    low, high = _find_extrema(minimum, maximum, values, axes, mask)
     return np.where(low == high, low, np.nan)
+
+
+def _remove_repeats(values: Any, axes: Container[int]) -> Any:
+    """Return values with length 1 along each of axes on which it is broadcast."""
+    strides = enumerate(np.asarray(values).strides)
+    return np.asarray(values)[
+        tuple([slice(1 if axis in axes and not step else None) for axis, step in strides])
+    ]
 
 
 @dataclass(frozen=True)
@@ -246,7 +260,10 @@ class WeightedMeanReducer:
         if not self.tracks_constants:
             return sums
         values = values if values.dtype.kind == "f" else values.astype(self.dtype)
-        mask = True if np.all(extra) else extra != 0
+        mask = True if np.all(_remove_repeats(extra, range(values.ndim))) else extra != 0
+        if mask is True:  # Only the extrema of a series without values are not ordered.
+            low, high = _find_extrema(np.fmin, np.fmax, values, axes, True)
+            return *sums, low <= high, np.where(low == high, low, np.nan)
         count = count_valid(values.shape, axes, find_valid(values, mask, skips_nan=True))
         return *sums, count > 0, _find_constants(values, axes, mask, count)
 
@@ -279,7 +296,7 @@ class ValidWeightedMeanReducer(WeightedMeanReducer):
     def _sum_values(self, axes: AxisTuple, values: NDArray[Any], extra: Any) -> State:
         # Along an axis on which the weights are broadcast, adding first saves most multiplications.
         constant_axes = tuple(axis for axis in axes if not extra.strides[axis])
-        weights = extra[tuple(slice(1 if axis in constant_axes else None) for axis in range(extra.ndim))]
+        weights = _remove_repeats(extra, axes)
         valid = find_valid(values, True, self.skips_nan)
         totals, counts = zero_invalid(values, valid), valid
         if constant_axes:

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from math import prod
+from operator import itemgetter
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -13,6 +14,7 @@ from reorder.array.core.lowering import create_array
 from reorder.array.reductions.grouped import split_other_axes
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import TaskContext
+from reorder.primitives.expressions.blending import select_values
 from reorder.primitives.payload import pack_importable
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
 from reorder.primitives.strips import CACHE_STRIP_ELEMENTS, iterate_series
@@ -79,29 +81,41 @@ class WindowKernel(NamedTuple):
     def _reduce_strip(self, values: NDArray[Any], interior: tuple[slice, ...], output: NDArray[Any]) -> None:
         ufunc, identity = _OPERATORS[self.name]
         shape = [length + sum(self.halos.get(axis, ())) for axis, length in enumerate(output.shape)]
-        padded = np.full(shape, np.nan, values.dtype)
-        padded[interior] = values
-        is_nan = np.isnan(padded)
-        constants = self._find_constants(padded) if self.name == "mean" else None
-        np.copyto(padded, identity, where=is_nan)
+        if list(values.shape) != shape:
+            (padded := np.full(shape, np.nan, values.dtype))[interior] = values
+            values = padded
         window_size = prod(sum(halo) + 1 for halo in self.halos.values())
-        counts = (~is_nan).view(np.uint8).astype(np.min_scalar_type(window_size), copy=False)
-        for axis, halo in self.halos.items():
-            padded = _slide(ufunc, padded, axis, sum(halo) + 1)
-            counts = _slide(np.add, counts, axis, sum(halo) + 1)
-        np.copyto(padded, np.nan, where=counts < self.min_count)
-        if constants is not None:
-            np.divide(padded, counts, out=output, dtype=output.dtype.type)
-            np.copyto(output, constants, where=np.isfinite(output) & (abs(constants) > 0))
+        counts: Any = window_size
+        if self.min_count == window_size:  # One NaN makes the result NaN, so no mask is needed.
+            totals = self._slide_axes(ufunc, values)
         else:
-            output[...] = padded
+            is_nan = np.isnan(values)
+            counts = (~is_nan).view(np.uint8).astype(np.min_scalar_type(window_size), copy=False)
+            counts = self._slide_axes(np.add, counts)
+            totals = self._slide_axes(ufunc, select_values(is_nan, identity, values))
+            np.copyto(totals, np.nan, where=counts < self.min_count)
+        if self.name != "mean":
+            output[...] = totals
+            return
+        np.divide(totals, counts, out=output, dtype=output.dtype.type)
+        if self.min_count != window_size or self._can_have_constant_window(values):
+            # The mean of equal elements is their value, without rounding. See MeanReducer.
+            low, high = self._slide_axes(np.fmin, values), self._slide_axes(np.fmax, values)
+            np.copyto(output, low, where=(low == high) & np.isfinite(output) & (low != 0))
 
-    def _find_constants(self, padded: NDArray[Any]) -> NDArray[Any]:
-        """Return the value of each window whose elements are equal, or else NaN. See MeanReducer."""
-        low = high = padded
+    def _slide_axes(self, ufunc: np.ufunc, values: NDArray[Any]) -> NDArray[Any]:
         for axis, halo in self.halos.items():
-            low, high = _slide(np.fmin, low, axis, sum(halo) + 1), _slide(np.fmax, high, axis, sum(halo) + 1)
-        return np.where(low == high, low, np.nan)
+            values = _slide(ufunc, values, axis, sum(halo) + 1)
+        return values
+
+    def _can_have_constant_window(self, values: NDArray[Any]) -> bool:
+        """Return False only if no window of values consists of equal elements, of which none is NaN."""
+        axis, window = max(((axis, sum(halo) + 1) for axis, halo in self.halos.items()), key=itemgetter(1))
+        if window == 1:
+            return False
+        values = values.swapaxes(0, axis)
+        is_repeated = values[1:] == values[:-1]
+        return bool(is_repeated.any() and _slide(np.logical_and, is_repeated, 0, window - 1).any())
 
 
 def _slide(ufunc: np.ufunc, values: NDArray[Any], axis: int, window: int) -> NDArray[Any]:

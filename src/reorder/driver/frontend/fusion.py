@@ -1,10 +1,12 @@
-"""Inlines the temporaries of a batch of safe launches into their readers, so that they are never written.
+"""Inlines the temporaries of a batch of safe launches into their readers, so that they are never written,
+and merges consecutive reductions of the same inputs, so that one task reads a block for all of them.
 
 Only launches of one source line are fused, and none can fail, so no error or warning changes its line.
 """
 
 from collections import Counter
 from functools import lru_cache
+from itertools import groupby
 from math import prod
 
 from msgspec.structs import replace
@@ -16,15 +18,19 @@ from reorder.primitives.expressions import (
     Overlay,
     Stored,
     Strided,
+    get_versions,
     is_map,
 )
-from reorder.primitives.stage import Axes, Operand
+from reorder.primitives.layout import find_layout
+from reorder.primitives.sibling_kernels import merge_siblings
+from reorder.primitives.stage import Axes, Loop, Operand
 from reorder.protocol.grid import Grid, get_chunk_counts
 from reorder.protocol.version import Version
 
 MAX_FUSED_STAGES = 64
 MAX_FUSED_INPUTS = 17
 """A task holds the blocks of all its inputs at once."""
+MAX_SIBLING_STAGES = 32
 _SILENT = ("ignore",) * 4
 
 
@@ -50,7 +56,42 @@ def fuse_stages(records: list[StageRecord], live_versions: set[Version]) -> list
             version = stage.outputs[0].version
             if use_counts[version] == 1 and version not in live_versions:
                 candidates[version] = record
-    return list(stage_counts)
+    return _merge_sibling_records(list(stage_counts))
+
+
+def _merge_sibling_records(records: list[StageRecord]) -> list[StageRecord]:
+    merged = []
+    for _, group in groupby(records, _get_sibling_key):
+        siblings = list(group)
+        placement = siblings[0].stage.loop.placement
+        # There remain at least as many tasks as shards, so that no executor becomes idle.
+        step = max(1, min(MAX_SIBLING_STAGES, len(siblings) * placement.block_count // placement.shard_count))
+        for start in range(0, len(siblings), step):
+            first, *others = members = siblings[start : start + step]
+            if others:
+                inputs = [version for record in members for version in record.inputs]
+                first = replace(first, stage=merge_siblings([item.stage for item in members]), inputs=inputs)
+            merged.append(first)
+    return merged
+
+
+def _get_sibling_key(record: StageRecord) -> object:
+    """Return a value that is equal for stages that can be merged. None of those reads another's output."""
+    stage, origin = record.stage, record.origin
+    if not (stage.lazy_operands and stage.takes_context and stage.kernel) or stage.kernel.get_manifest():
+        return record
+    if stage.per_tile or stage.base or stage.digested or stage.released or stage.writes_scratch:
+        return record
+    if not all(_reads_own_block(operand.expression, stage.loop) for operand in stage.operands):
+        return record
+    caller = origin.filename, origin.lineno, record.environment, id(record.warning_state)
+    return caller, stage.loop, stage.exact_dtypes, {version.id for version in record.inputs}
+
+
+def _reads_own_block(expression: Expression, loop: Loop) -> bool:
+    """If so, a merged task holds no more blocks than each of its members would."""
+    layout = find_layout(expression)
+    return layout.placement == loop.placement if layout else not get_versions(expression)
 
 
 def _inline_producer(reader: StageRecord, producer: StageRecord, version: Version) -> StageRecord | None:

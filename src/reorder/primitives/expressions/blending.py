@@ -20,6 +20,10 @@ def select_values(condition: Any, first: Any, second: Any) -> Any:
         (item.astype(pair.dtype, copy=False) if np.ndim(item) else scalar).view(f"u{pair.itemsize}")
         for item, scalar in zip((first, second), pair, strict=True)
     ]
+    if not np.ndim(second_bits) and not second_bits:
+        return np.multiply(first_bits, condition).view(pair.dtype)
+    if not np.ndim(first_bits) and not first_bits:
+        return np.multiply(second_bits, ~condition).view(pair.dtype)
     bits = np.multiply(first_bits ^ second_bits, condition)
     bits ^= second_bits
     return bits.view(pair.dtype)

@@ -1,7 +1,9 @@
 """The node that applies elementwise functions."""
 
+from collections.abc import Iterator
 from functools import lru_cache
 from itertools import starmap
+from math import prod
 from typing import Any, TypeGuard
 
 import numpy as np
@@ -9,6 +11,7 @@ from numpy.typing import NDArray
 
 from reorder.primitives.coverage import Cut
 from reorder.primitives.expressions.base_nodes import Child, Reader, VariadicNode
+from reorder.primitives.expressions.blending import select_values
 from reorder.primitives.expressions.instructions import (
     ErrorState,
     Instruction,
@@ -22,11 +25,15 @@ from reorder.primitives.regions import (
     get_broadcast_region,
     slice_array,
 )
-from reorder.primitives.strips import CACHE_STRIP_ELEMENTS, MAX_TEMPORARY_ELEMENTS, iterate_strips
+from reorder.primitives.strips import CALL_STRIP_ELEMENTS, MAX_TEMPORARY_ELEMENTS, iterate_strips
 from reorder.protocol.grid import (
     Region,
     get_region_shape,
+    split_region,
 )
+
+MAP_STRIP_ELEMENTS = 1 << 17
+"""Evaluating the operands of a strip costs as much as a ufunc on about a fifth of this size."""
 
 
 class Elementwise(VariadicNode, tag="Formula"):
@@ -64,14 +71,31 @@ class Elementwise(VariadicNode, tag="Formula"):
             return self._compute_values(region, reader, out)
 
     def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
+        for _ in self.evaluate_strips(region, reader, out, False):
+            pass
+
+    def evaluate_strips(
+        self, region: Region, reader: Reader, out: NDArray[Any], prefers_strips: bool
+    ) -> Iterator[NDArray[Any]]:
+        """Fill out, and yield its parts in C order. prefers_strips also splits a map of single blocks."""
         has_strips = (
-            out.size > 2 * CACHE_STRIP_ELEMENTS and not self.is_deferred and _has_temporaries(self, out.size)
+            out.size > MAP_STRIP_ELEMENTS
+            and not self.is_deferred
+            and (_has_temporaries(self, out.size) or (prefers_strips and self._reads_single_blocks(region)))
         )
         for strip, slices in _split_strips(region) if has_strips else [(region, ())]:
             target = slice_array(out, slices)
             result = self.evaluate(strip, reader, target)
             if result is not target:
                 target[...] = result
+            yield target
+
+    def _reads_single_blocks(self, region: Region) -> bool:
+        return all(
+            type(child) is Literal
+            or (type(child) is Stored and len(split_region(child.version.blocks, part)) == 1)
+            for child, part in self.get_child_regions(region)
+        )
 
     def _compute_values(self, region: Region, reader: Reader, out: NDArray[Any] | None) -> NDArray[Any]:
         arguments = [
@@ -86,8 +110,10 @@ class Elementwise(VariadicNode, tag="Formula"):
         if out is not None and isinstance(function, np.ufunc):
             function(*arguments, out=out, casting="unsafe")
             return out
-        result = np.asarray(function(*arguments)).astype(self.dtype, copy=False)
         shape = get_region_shape(region)
+        if function is np.where and prod(shape) <= CALL_STRIP_ELEMENTS:  # A blend has temporaries.
+            function = select_values
+        result = np.asarray(function(*arguments)).astype(self.dtype, copy=False)
         return result if result.shape == shape else np.broadcast_to(result, shape)
 
 
@@ -135,5 +161,5 @@ def _split_strips(region: Region) -> list[tuple[Region, tuple[slice, ...]]]:
             ),
             strip,
         )
-        for strip in iterate_strips(get_region_shape(region), CACHE_STRIP_ELEMENTS)
+        for strip in iterate_strips(get_region_shape(region), MAP_STRIP_ELEMENTS)
     ]

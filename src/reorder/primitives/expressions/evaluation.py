@@ -1,6 +1,6 @@
 """Evaluates regions of expressions. Files are read in bounded pieces, and a shared chunk once per piece."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from hashlib import blake2b
 from math import prod
@@ -12,13 +12,14 @@ from numpy.typing import NDArray
 
 from reorder.errors import CorruptSourceError, SourceChangedError
 from reorder.primitives.expressions.base_nodes import Reader
+from reorder.primitives.expressions.elementwise_node import Elementwise
 from reorder.primitives.expressions.file_reads import (
     MAX_PIECE_ELEMENTS,
     count_decoded_elements,
     split_file_region,
 )
 from reorder.primitives.expressions.kernel_nodes import KernelNode
-from reorder.primitives.expressions.leaf_nodes import Source
+from reorder.primitives.expressions.leaf_nodes import Source, Stored
 from reorder.primitives.expressions.nodes import Expression
 from reorder.primitives.expressions.task_memo import get_task_memo, get_task_reader
 from reorder.primitives.expressions.traversal import has_source
@@ -31,11 +32,16 @@ from reorder.protocol.grid import (
     get_relative_slices,
     is_empty_region,
     merge_regions,
+    split_region,
 )
 from reorder.protocol.version import Version
 
 MAX_MERGE_CANDIDATES = 8
 """A read is compared with this many earlier reads of its source, which keeps planning linear."""
+
+MIN_UNCACHED_BYTES = 4 << 20
+"""A smaller output is still in the processor's cache when it is complete."""
+SLAB_BYTES = 1 << 19
 
 
 @dataclass
@@ -181,11 +187,42 @@ def evaluate_region(expression: Expression, region: Region, reader: Reader) -> N
     return evaluate_regions([(expression, region)], reader)[0]
 
 
-def evaluate_into(expression: Expression, region: Region, reader: Reader, out: NDArray[Any]) -> None:
-    """Write the values of one region to out, without a full-size temporary where possible."""
+def evaluate_into(
+    expression: Expression,
+    region: Region,
+    reader: Reader,
+    out: NDArray[Any],
+    consume_piece: Callable[[NDArray[Any]], None] | None = None,
+) -> None:
+    """Write the values of one region to out, without a full-size temporary where possible.
+
+    consume_piece receives either nothing, or all of out in consecutive pieces that are still in the cache.
+    """
     if not out.size:
         return
     if has_source(expression):
         _evaluate_pieces(expression, region, _split_region(expression, region), reader, out)
+    elif consume_piece is not None and type(expression) is Elementwise:
+        for piece in expression.evaluate_strips(region, reader, out, out.nbytes >= MIN_UNCACHED_BYTES):
+            consume_piece(piece)
+    elif consume_piece is not None and (slabs := _split_slabs(expression, region, out.nbytes)):
+        for slab in slabs:
+            expression.evaluate_into(slab, reader, piece := out[get_relative_slices(slab, region)])
+            consume_piece(piece)
     else:
         expression.evaluate_into(region, reader, out)
+
+
+def _split_slabs(expression: Expression, region: Region, nbytes: int) -> list[Region]:
+    """Return cache-sized slabs of a large copy from blocks that each span it on all axes but the first."""
+    if type(expression) is not Stored or nbytes < MIN_UNCACHED_BYTES:
+        return []
+    parts = [part for _, part in split_region(expression.version.blocks, region)]
+    step = SLAB_BYTES * get_region_shape(region)[0] // nbytes
+    if not step or any(part[1:] != region[1:] for part in parts):
+        return []
+    return [
+        ((low, min(low + step, stop)), *region[1:])
+        for (start, stop), *_ in parts
+        for low in range(start, stop, step)
+    ]
