@@ -169,11 +169,34 @@ def evaluate_call(
             else np.empty(get_region_shape(regions[index]), decode_dtype(output.dtype_code))
             for index, output in enumerate(call.outputs)
         ]
-        _compute_box(
-            BoxContext(call, box, outputs, call.get_operand_regions(operands, box)), operands, reader
+        operand_regions = call.get_operand_regions(operands, box)
+        _call_kernel(
+            BoxContext(call, box, outputs, operand_regions),
+            _read_operands(call, operands, operand_regions, reader),
         )
         if not is_direct:
             target[...] = slice_array(outputs[output_index], get_relative_slices(part, regions[output_index]))
+
+
+def compute_single_box(
+    call: KernelCall, operands: Sequence[Evaluable], output_index: int, region: Region, reader: Any
+) -> NDArray[Any] | None:
+    """Return region of one output, or None unless it is exactly the result of one call of the kernel.
+
+    The result is allocated after the operands, so a chain of calls holds two of its tiles, and not all.
+    """
+    box = call.find_tile_ranges(output_index, region)
+    regions = call.get_output_regions(box)
+    if regions[output_index] != region or next(_split_box(call, operands, box)) != box:
+        return None
+    operand_regions = call.get_operand_regions(operands, box)
+    inputs = _read_operands(call, operands, operand_regions, reader)
+    outputs = [
+        np.empty(get_region_shape(part), decode_dtype(output.dtype_code))
+        for part, output in zip(regions, call.outputs, strict=True)
+    ]
+    _call_kernel(BoxContext(call, box, outputs, operand_regions), inputs)
+    return outputs[output_index]
 
 
 def _split_box(call: KernelCall, operands: Sequence[Evaluable], box: Region) -> Iterator[Region]:
@@ -189,11 +212,18 @@ def _split_box(call: KernelCall, operands: Sequence[Evaluable], box: Region) -> 
     yield box
 
 
-def _compute_box(context: BoxContext, operands: Sequence[Evaluable], reader: Any) -> None:
-    call, outputs, inputs = context.call, context.outputs, []
-    for operand, axes, region in zip(operands, call.operand_axes, context.operand_regions, strict=True):
+def _read_operands(
+    call: KernelCall, operands: Sequence[Evaluable], regions: Sequence[Region], reader: Any
+) -> list[NDArray[Any]]:
+    inputs = []
+    for operand, axes, region in zip(operands, call.operand_axes, regions, strict=True):
         inputs.append(values := _read_operand(call, operand, axes, region, reader).view())
         values.flags.writeable = False
+    return inputs
+
+
+def _call_kernel(context: BoxContext, inputs: Sequence[NDArray[Any]]) -> None:
+    call, outputs = context.call, context.outputs
     with attribute_warnings(call.site):
         result = call.kernel.load()(*[context] * call.takes_context, *inputs)
         if result is not None:

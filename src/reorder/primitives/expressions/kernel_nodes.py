@@ -7,7 +7,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.primitives.expressions.base_nodes import Child, Reader, VariadicNode
-from reorder.primitives.expressions.kernel_calls import KernelCall, evaluate_call, remove_overlap
+from reorder.primitives.expressions.kernel_calls import (
+    KernelCall,
+    compute_single_box,
+    evaluate_call,
+    remove_overlap,
+)
 from reorder.primitives.expressions.scanning import ScanRule, evaluate_scan
 from reorder.protocol.grid import (
     Region,
@@ -23,6 +28,10 @@ class KernelNode(VariadicNode):
     def compute_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
         raise NotImplementedError
 
+    def compute_values(self, region: Region, reader: Reader) -> NDArray[Any]:
+        self.compute_into(region, reader, values := np.empty(get_region_shape(region), self.dtype))
+        return values
+
     def get_computed_region(self, region: Region) -> Region:
         """Return a region that contains region, and takes no more work or much more memory to compute."""
         return region
@@ -32,9 +41,8 @@ class KernelNode(VariadicNode):
         return get_result(self, region) if get_result else None
 
     def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
-        if (values := self._get_shared_result(region, reader)) is None:
-            self.compute_into(region, reader, values := np.empty(get_region_shape(region), self.dtype))
-        return values
+        values = self._get_shared_result(region, reader)
+        return self.compute_values(region, reader) if values is None else values
 
     def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
         if (values := self._get_shared_result(region, reader)) is None:
@@ -73,6 +81,16 @@ class Blockwise(KernelNode):
 
     def compute_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
         evaluate_call(self.call, self.operands, self.output_index, region, reader, out)
+
+    def compute_values(self, region: Region, reader: Reader) -> NDArray[Any]:
+        values = None
+        if not is_empty_region(region):
+            values = compute_single_box(self.call, self.operands, self.output_index, region, reader)
+        return (
+            super().compute_values(region, reader)
+            if values is None
+            else values.astype(self.dtype, copy=False)
+        )
 
 
 class Scan(KernelNode):
