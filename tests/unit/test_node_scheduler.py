@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from reorder.node.scheduling import scratch
 from reorder.node.scheduling.actions import ExecutorExited, PeerMessage
@@ -16,6 +17,7 @@ from reorder.node.scheduling.launch import StageCost
 from reorder.node.scheduling.outcomes import MAX_ATTEMPTS_ON_ONE_HOST
 from reorder.node.scheduling.subtasks import find_subtask_ranges
 from reorder.primitives.digests import compute_digest
+from reorder.primitives.stage import Descriptor, encode_inline, make_decoder
 from reorder.protocol.grid import get_region_slices
 from reorder.protocol.messages import DefinePayloads, FaultKind, Free, Squash
 from reorder.protocol.stealing import ExecutorCrash, WorkGrant, WorkOffer, WorkResult
@@ -201,12 +203,37 @@ def test_tasks_run_together_only_if_their_temporaries_fit(
 ):
     node = make_node(executor_count=2, memory_bytes=memory_bytes)
     monkeypatch.setattr(node.store, "get_unbacked_bytes", lambda: 0)
+    monkeypatch.setattr(
+        node.store, "get_metrics", lambda: {"memory_used_bytes": memory_bytes, "disk_used_bytes": 0}
+    )
     monkeypatch.setattr(node.store, "release_memory", (requested_bytes := []).append)
     start_launch(node, 1, node.add_version(1, np.arange(16), (8,)), 2)
     assert len(node.requests) == running_count
     assert bool(requested_bytes) == (memory_bytes == 300)
     node.finish_all_tasks()
     assert node.tree.launches.value == 1
+
+
+def test_free_pages_of_the_arena_admit_a_second_task(make_node, monkeypatch):
+    node = make_node(executor_count=2, memory_bytes=600)
+    monkeypatch.setattr(node.store, "get_unbacked_bytes", lambda: 0)
+    monkeypatch.setattr(node.store, "get_metrics", lambda: {"memory_used_bytes": 0, "disk_used_bytes": 0})
+    monkeypatch.setattr(node.store, "release_memory", (requested_bytes := []).append)
+    start_launch(node, 1, node.add_version(1, np.arange(16), (8,)), 2)
+    assert len(node.requests) == 2 and requested_bytes
+
+
+@pytest.mark.parametrize(("writer_count", "slots"), [(1, [0, 1]), (2, [1])])
+def test_scratch_writer_has_its_own_slot_and_a_waiting_one_delays_other_tasks(make_node, writer_count, slots):
+    node = make_node(memory_bytes=1 << 30)
+    dispatch, _ = make_dispatch(1, node.add_version(1, np.arange(writer_count), (1,)), 2)
+    descriptor = make_decoder(Descriptor)(dispatch.descriptor)
+    descriptor.stages[0].writes_scratch = True
+    node.handle_event(replace(dispatch, descriptor=encode_inline(descriptor)))
+    start_launch(node, 2, node.add_version(3, np.arange(1), (1,)), 4)
+    assert sorted(node.requests) == slots and node.requests[1].writes_scratch
+    node.finish_all_tasks()
+    assert node.tree.launches.value == 2
 
 
 @given(st.lists(st.integers(1, 4), min_size=1, max_size=3), st.integers(1, 70))

@@ -72,6 +72,8 @@ class TaskRequest(Struct, array_like=True, gc=False):
     """The oldest launch that was squashed since this executor's previous request. The pool sets it."""
     is_splittable: bool = False
     """The task stops once its results exceed MAX_TASK_RESULT_BYTES. The other tiles run as subtasks."""
+    writes_scratch: bool = False
+    """Run in an executor that is not confined, like a task with side_effects, but without a lease."""
     import_settings: bytes = b""
     """The encoded Environment of a function inside the task, with whose variables and setups it starts."""
 

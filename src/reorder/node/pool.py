@@ -174,7 +174,7 @@ class ExecutorPool:
         return self.start_executor(slot, side_effects)
 
     def start_task(self, slot: int, request: TaskRequest) -> None:
-        executor = self._get_executor(slot, request.side_effects)
+        executor = self._get_executor(slot, request.side_effects or request.writes_scratch)
         progress = executor.progress
         progress[CURRENT_TILE], progress[STOP_REQUESTED], progress[KEYS_REQUESTED] = -1, 0, 0
         self._send_task(executor, request)

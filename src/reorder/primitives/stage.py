@@ -105,6 +105,8 @@ class Stage(Struct, array_like=True, gc=False):
     """Run confined even in a launch that may have effects."""
     writes_scratch: bool = False
     """Its outputs only mark objects in scratch, which are deleted if the launch fails."""
+    buffers_object: bool = False
+    """Such a task holds its whole object in memory, because the store is remote."""
 
     @property
     def is_upload(self) -> bool:

@@ -224,6 +224,7 @@ class ScratchPlanner(PassPlanner):
         operand = Operand(Stored(version), make_identity_axes(len(loop.tiles)))
         writer = Stage(loop, (operand,), (marker,), WriterPayload(kernel.data) if is_result else kernel)
         writer.takes_context = writer.writes_scratch = True
+        writer.buffers_object = self._allocator.is_remote
         self._append_stage(writer, None)
         self._append_stage(
             Stage(loop, (Operand(Stored(marker.version), marker.axes),), (), released=version), None

@@ -44,12 +44,21 @@ _LAST_PRIORITY = (SequenceNumber(1 << 62), 0, 0)
 
 
 class IssueQueue:
+    """A task that writes an object to scratch takes one of slot_count further slots.
+
+    It waits for the store during much of its time, and its executor is not confined. In an ordinary slot it
+    would leave a core idle, and make the confined executor release its heap.
+    """
+
     def __init__(self, slot_count: int, budget: ScratchBudget) -> None:
         self._budget = budget
         self._slot_count = slot_count
         self._idle_slots = dict.fromkeys(range(slot_count))
         self.ready: list[Task] = []
         """A heap, which may contain cancelled tasks."""
+        self._idle_writer_slots = list(reversed(range(slot_count, 2 * slot_count)))
+        self._ready_writers: list[Task] = []
+        """Like ready. No other task starts while one of them waits, which bounds the unwritten blocks."""
         self.running: dict[int, Task] = {}
         self._histories: list[deque[tuple[int, Stage]]] = [
             deque(maxlen=AFFINITY_HISTORY_LENGTH) for _ in range(slot_count)
@@ -71,7 +80,7 @@ class IssueQueue:
 
     def add_task(self, task: Task) -> None:
         task.set_state(READY)
-        heappush(self.ready, task)
+        heappush(self._ready_writers if task.stage.writes_scratch else self.ready, task)
 
     def get_oldest_task(self) -> Task | None:
         while self.ready and self.ready[0].state is not READY:
@@ -80,6 +89,8 @@ class IssueQueue:
 
     def pop_issuable_task(self, now: float) -> Task | None:
         """Remove and return the oldest ready task, if there is a slot and memory for it."""
+        if self._ready_writers and self._has_ready_writer():
+            return self._pop_writer()
         if not (self._idle_slots and self.ready) or (task := self.get_oldest_task()) is None:
             return None
         if self._budget.is_waiting() or (self.running and not self._can_start(task)):
@@ -91,6 +102,21 @@ class IssueQueue:
             return None
         self._delayed_task = None
         heappop(self.ready).set_state(WAITING)
+        return task
+
+    def _has_ready_writer(self) -> bool:
+        while self._ready_writers and self._ready_writers[0].state is not READY:
+            heappop(self._ready_writers)
+        return bool(self._ready_writers)
+
+    def _pop_writer(self) -> Task | None:
+        """A writer frees its block, so one may always run."""
+        task, is_first = self._ready_writers[0], len(self._idle_writer_slots) == self._slot_count
+        if not self._idle_writer_slots or self._budget.is_waiting() or self._is_storage_full:
+            return None
+        if not (is_first or self._budget.can_start(task, self.running.values())):
+            return None
+        heappop(self._ready_writers).set_state(WAITING)
         return task
 
     def _find_affine_task(self, oldest: Task) -> Task | None:
@@ -137,11 +163,14 @@ class IssueQueue:
             task.release_buffers()
             self.add_task(task)
             return None
-        # The executor that last ran this block probably has its inputs in cache and in its page table.
-        slot = task.block % self._slot_count
-        if slot not in self._idle_slots:
-            slot = next(reversed(self._idle_slots))
-        del self._idle_slots[slot]
+        if task.stage.writes_scratch:
+            slot = self._idle_writer_slots.pop()
+        else:
+            # The executor that last ran this block probably has its inputs in cache and in its page table.
+            slot = task.block % self._slot_count
+            if slot not in self._idle_slots:
+                slot = next(reversed(self._idle_slots))
+            del self._idle_slots[slot]
         task.set_state(RUNNING)
         task.attempt = Attempt(slot, now)
         self.running[slot] = task
@@ -152,7 +181,10 @@ class IssueQueue:
     def vacate_slot(self, slot: int) -> Task:
         """Return the task that has stopped. A cancelled one keeps its state until it is released."""
         task = self.running.pop(slot)
-        self._idle_slots[slot] = None
+        if slot < self._slot_count:
+            self._idle_slots[slot] = None
+        else:
+            self._idle_writer_slots.append(slot)
         self._is_storage_full = False
         if not self.running:
             self._budget.end_reservation()
@@ -179,8 +211,9 @@ class IssueQueue:
                 victims.append(slot)
         oldest = self.get_oldest_task()
         is_slot_due = victims or any(task.attempt.is_killed for task in self.running.values())
-        if oldest is not None and not is_slot_due and not self._can_start(oldest):
-            slot, youngest = max(self.running.items(), key=lambda item: item[1].priority)
+        candidates = [item for item in self.running.items() if item[0] < self._slot_count]
+        if oldest is not None and candidates and not is_slot_due and not self._can_start(oldest):
+            slot, youngest = max(candidates, key=lambda item: item[1].priority)
             is_same_stage = oldest.priority[:2] == youngest.priority[:2]
             if (
                 oldest < youngest

@@ -52,5 +52,6 @@ def build_request(task: Task, inputs: list[InputPart]) -> TaskRequest:
         is_probe=type(task) is ProbeTask,
         collects_faults=launch.command.runs_to_end,
         sequence=launch.sequence,
+        writes_scratch=task.stage.writes_scratch,
         is_splittable=is_block and can_split_block(task.stage, task.tile_count),
     )

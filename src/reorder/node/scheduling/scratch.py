@@ -3,7 +3,7 @@
 from collections.abc import Collection
 from math import prod
 
-from reorder.node.config import ARENA_FRACTION, HEAP_DIVISOR
+from reorder.node.config import ARENA_FRACTION, HEAP_DIVISOR, PROCESS_BYTES
 from reorder.node.scheduling.task import (
     StolenTask,
     Subtask,
@@ -20,6 +20,7 @@ from reorder.primitives.expressions import (
     iterate_nodes,
 )
 from reorder.primitives.recomputation import is_recomputed
+from reorder.primitives.scratch_arrays import reads_scratch
 from reorder.primitives.stage import Stage
 from reorder.protocol.grid import get_region_shape
 from reorder.storage.interface import StorageFullError, Store
@@ -34,7 +35,7 @@ ESTIMATE_THRESHOLD = 0.75
 
 
 class ScratchBudget:
-    """The share of memory_limit beside the arena, and half of the arena's pages that are not in memory.
+    """The share of memory_limit beside the arena, and half of the arena's free bytes.
 
     The other half is left for the blocks that arrive while the tasks run. One task may always run,
     after the store has written the blocks that it can evict for it.
@@ -46,12 +47,21 @@ class ScratchBudget:
         cache_bytes = get_cache_capacity(arena_bytes // HEAP_DIVISOR)
         self._share_bytes = int(arena_bytes * (1 - ARENA_FRACTION) / ARENA_FRACTION) - cache_bytes
         self._is_waiting = False
+        self._writer_count = 0
+        """The most writers of scratch that have run at once. Their processes have no share of their own."""
 
     def can_start(self, task: Task, running: Collection[Task]) -> bool:
         if not running:
             return True
         excess_bytes = self._compute_excess_bytes(task, running)
-        return excess_bytes <= 0 or excess_bytes <= self._store.get_unbacked_bytes() / 2
+        if excess_bytes <= 0 or excess_bytes <= self._store.get_unbacked_bytes() / 2:
+            return True
+        # reserve_memory returns free pages to the system.
+        free_bytes = self._arena_bytes - self._store.get_metrics()["memory_used_bytes"]
+        stage = task.stage
+        if any(reads_scratch(operand.expression) for operand in stage.operands):  # It receives no tiles.
+            return excess_bytes <= free_bytes - stage.get_allocated_bytes() / stage.loop.placement.block_count
+        return excess_bytes <= free_bytes / 2
 
     def is_waiting(self) -> bool:
         """Return whether the writes that reserve_memory asked for are still in progress."""
@@ -65,6 +75,9 @@ class ScratchBudget:
         Return False if task has to wait until blocks have been written. This can raise StorageFullError.
         """
         excess_bytes = 0
+        if task.stage.writes_scratch:
+            writer_count = 1 + sum(item.stage.writes_scratch for item in running)
+            self._writer_count = max(self._writer_count, writer_count)
         if self._store.get_unbacked_bytes() < ESTIMATE_THRESHOLD * self._arena_bytes:
             excess_bytes = max(0, self._compute_excess_bytes(task, running))
         if excess_bytes and excess_bytes > self._store.get_unbacked_bytes():
@@ -103,7 +116,7 @@ class ScratchBudget:
 
     def _compute_excess_bytes(self, task: Task, running: Collection[Task]) -> int:
         sizes = [item.scratch_bytes or _record_scratch_bytes(item) for item in (task, *running)]
-        return sum(sizes) - self._share_bytes
+        return sum(sizes) + self._writer_count * PROCESS_BYTES - self._share_bytes
 
 
 def _record_scratch_bytes(task: Task) -> int:
@@ -128,6 +141,8 @@ def _estimate_scratch_bytes(stage: Stage, block: int, side_effects: bool) -> int
     if stage.lazy_operands:
         tile_ranges = tuple((start, start + 1) for start, _ in tile_ranges)
     copy_count = FILE_COPIES if side_effects else KERNEL_COPIES if stage.kernel else 1
+    if stage.writes_scratch:
+        copy_count = int(stage.buffers_object)
     sizes = [item.version.get_region_nbytes(item.version.get_block_region(block)) for item in stage.outputs]
     recomputed_bytes = 0
     for operand in stage.operands:
