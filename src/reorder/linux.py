@@ -71,6 +71,19 @@ class KillTimer:
         _check_result("timer_settime", self._library.timer_settime(self._id, _TIMER_ABSTIME, times, None))
 
 
+def read_cpu_seconds(pid: int) -> float:
+    """Return the CPU time of all threads of a process, or 0 if it has exited."""
+    clock_id = ctypes.c_int()
+    try:
+        return (
+            0.0
+            if _libc.clock_getcpuclockid(pid, ctypes.byref(clock_id))
+            else time.clock_gettime(clock_id.value)
+        )
+    except OSError:
+        return 0.0
+
+
 def read_boot_id() -> str:
     return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 

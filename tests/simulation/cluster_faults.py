@@ -191,6 +191,29 @@ class FaultInjector:
             node.kill_probability = self._random.choice([0.5, 1])
             self._call_later(duration, setattr, node, "kill_probability", 0)
 
+    def _choose_host_nodes(self):
+        host = self._choose_node().member.host
+        return [node for node in self._cluster.nodes.values() if node.member.host == host]
+
+    def _hang_tasks_of_host(self):
+        """As a stalled mount does. In an uninterruptible call, a killed executor does not exit."""
+        duration = self._random.uniform(0.5, 20)
+        for node in self._choose_host_nodes():
+            node.hang_probability = self._random.choice([0.2, 1])
+            node.hang_end_time = self._scheduler.now + duration
+            node.is_hang_killable = self._random.random() < 0.7
+            self._call_later(duration, setattr, node, "hang_probability", 0)
+
+    def _slow_host(self, nodes=None):
+        duration = self._random.uniform(0.5, 20)
+        for node in nodes or self._choose_host_nodes():
+            node.slowdown = self._random.choice([3, 10])
+            self._call_later(duration, setattr, node, "slowdown", 1)
+
+    def _slow_all_hosts(self):
+        """Backups and their originals then finish in either order."""
+        self._slow_host(list(self._cluster.nodes.values()))
+
     def _kill_driver(self):
         self._cluster.backend.process.kill(is_silent=self._random.random() < 0.3)
 

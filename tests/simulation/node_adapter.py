@@ -1,6 +1,6 @@
 """The simulator's only access to the internals of a node, apart from its I/O shell."""
 
-from reorder.node.scheduling import costs, finished, scheduler
+from reorder.node.scheduling import backups, costs, finished, scheduler
 from reorder.node.transfer import fetch, repair, replication, serving
 from reorder.protocol import bulk, tree
 from reorder.storage.interface import CACHE_VERSION_ID
@@ -12,6 +12,12 @@ BULK_READ_CONSTANTS = (
     (bulk, "MAX_REMOTE_INLINE_BYTES", 8),
 )
 """Blocks of a few elements then travel as bulk reads."""
+EAGER_BACKUP_CONSTANTS = (
+    (backups, "MIN_BACKUP_SECONDS", 0.01),
+    (backups, "STRAGGLER_FACTOR", 0.1),
+    (backups, "UNCOMPARED_SECONDS", 0.01),
+    (backups, "MAX_DELAY_FACTOR", 1),
+)
 
 
 def draw_constants(random):
@@ -72,6 +78,7 @@ def get_retained_state(node):
         "replications": list(transfers._replicator._commands),
         "launches": list(node_scheduler._table.backlog.launches),
         "tasks": [*node_scheduler._table.tasks, *node_scheduler._table.splits],
+        "stragglers": list(node_scheduler._backups.stragglers),
         "results": list(node_scheduler._cache._live),
         "blocks to repair": transfers.repair.pending_count,
     }

@@ -4,7 +4,7 @@ import copy
 from unittest.mock import patch
 
 from reorder.node import machine
-from reorder.node.scheduling import results, reuse, stealing
+from reorder.node.scheduling import backups, results, reuse, stealing, table
 from reorder.node.transfer import engine, fetch, repair, replication, resolver, serving
 from reorder.protocol import messages
 from reorder.protocol.cluster import Catalog
@@ -119,6 +119,19 @@ def name_result_on_thief():
     return patch.object(stealing.WorkThief, "return_result", name_and_return_result)
 
 
+def recycle_buffers_of_abandoned_attempt():
+    def release_and_abandon(task_table, task):
+        task.release_buffers()
+        abandon_attempts(task_table, task)
+
+    abandon_attempts = table.TaskTable.abandon_attempts
+    return patch.object(table.TaskTable, "abandon_attempts", release_and_abandon)
+
+
+def ignore_cancellation_of_backup():
+    return patch.object(backups.BackupScheduler, "handle_cancel", lambda *arguments: None)
+
+
 PLANTED_BUGS = {
     commit_with_one_copy: None,
     omit_epoch_check_in_node: "staggered_epoch",
@@ -134,5 +147,7 @@ PLANTED_BUGS = {
     drop_output_of_adopted_tiles: "retries",
     keep_stale_blocks_after_restart: "returning_nodes",
     name_result_on_thief: "slow_tasks",
+    recycle_buffers_of_abandoned_attempt: "stragglers",
+    ignore_cancellation_of_backup: "stragglers",
 }
 """The scenario in which each is searched for."""

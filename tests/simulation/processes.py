@@ -82,7 +82,7 @@ class _Execution:
     def __init__(self, request):
         self.request = request
         self.tile = -1
-        self.is_killed = self.is_stop_requested = self.are_keys_requested = False
+        self.is_hung = self.is_killed = self.is_stop_requested = self.are_keys_requested = False
 
 
 class StoppableProgress(list):
@@ -123,7 +123,10 @@ class SimulatedNode(_Shell):
             member, cluster.coordinators.addresses, self.process, self.bulk, self.store, self
         )
         self.executions = {}
-        self.kill_probability = 0
+        self.kill_probability = self.hang_probability = 0
+        self.hang_end_time = 0.0
+        self.is_hang_killable = True
+        self.slowdown = 1
         self._progress = StoppableProgress([0] * 4)
         mapper = SimulatedMapper(cluster.storage, self.store)
         self._runner = _RecordingRunner(mapper, TaskCapture(), self._progress)
@@ -158,8 +161,11 @@ class SimulatedNode(_Shell):
             raise Violation(f"slot={slot} of node {self.member.node_id} was given a second task")
         execution = self.executions[slot] = _Execution(request)
         duration = self._mean_task_time * self._random.lognormvariate(0, 1.5)
+        duration = min(duration, 0.4) * self.slowdown
+        if self.hang_probability and self._random.random() < self.hang_probability:
+            execution.is_hung, duration = True, max(duration, self.hang_end_time - self._scheduler.now)
         # An executor keeps running while its node is paused.
-        self._scheduler.call_later(min(duration, 0.4), self._run_task, slot, execution)
+        self._scheduler.call_later(duration, self._run_task, slot, execution)
 
     def stop_task(self, slot):
         self.executions[slot].is_stop_requested = True
@@ -171,6 +177,8 @@ class SimulatedNode(_Shell):
         execution = self.executions[slot]
         execution.is_killed = True
         delay = self._random.expovariate(1000)
+        if execution.is_hung and not self.is_hang_killable:
+            delay = max(delay, self.hang_end_time - self._scheduler.now)
         self.process.call_later(delay, self._report_exit, slot, execution, -signal.SIGKILL)
 
     def report_squash(self, sequence):
@@ -189,6 +197,9 @@ class SimulatedNode(_Shell):
                 execution.request.block
             )
         return execution.tile
+
+    def get_cpu_seconds(self, slot):
+        return 0.0 if self.executions[slot].is_hung else self._scheduler.now / self.slowdown
 
     def _run_task(self, slot, execution):
         if execution.is_killed or not self.process.is_alive:

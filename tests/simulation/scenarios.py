@@ -9,6 +9,7 @@ from tests.simulation.driver_adapter import (
     get_replay_constants,
 )
 from tests.simulation.membership_adapter import FEW_PARTNER_CONSTANTS
+from tests.simulation.node_adapter import EAGER_BACKUP_CONSTANTS
 
 
 class Scenario(NamedTuple):
@@ -57,8 +58,24 @@ _CORRELATED_FAILURES = Scenario(
     node_count=8,
     domain_count=3,
 )
+_STRAGGLERS = Scenario(
+    Profile.SINGLE,
+    (
+        *["map", "small_tiles", "chain", "stencil", "rechunk", "reduction", "assignment", "source", "loop"],
+        *["noise", "hidden_noise", "retry", "failure", "find_failures", "cancel", "crash", "effect", "read"],
+    ),
+    ("hang_tasks_of_host", "slow_host", "slow_all_hosts"),
+    (("min_block_elements", 1),),
+    mean_task_time=0.02,
+    constants=EAGER_BACKUP_CONSTANTS,
+)
 
 SCENARIOS = {
+    "stragglers": _STRAGGLERS,
+    "stragglers_across_epochs": _STRAGGLERS._replace(
+        profile=Profile.CRASHES,
+        fault_names=(*_STRAGGLERS.fault_names, "stagger_epoch", "restart_node", "lose_one_message"),
+    ),
     "correlated_failures": _CORRELATED_FAILURES,
     "few_partners": _CORRELATED_FAILURES._replace(constants=FEW_PARTNER_CONSTANTS),
     "observed_values": Scenario(

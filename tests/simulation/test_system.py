@@ -38,9 +38,13 @@ def test_random_programs_under_random_faults(first_seed):
 @pytest.mark.parametrize("scenario_name", SCENARIOS)
 def test_scenario(scenario_name):
     totals = sum((run_seed(seed, scenario_name) for seed in range(20)), Counter())
-    starts_epochs = SCENARIOS[scenario_name].has_faults and scenario_name != "killed_executors"
+    starts_epochs = SCENARIOS[scenario_name].has_faults and scenario_name not in (
+        "killed_executors",
+        "stragglers",
+    )
     assert totals["recoveries" if starts_epochs else "launches_committed"]
     assert scenario_name not in ("stolen_tasks", "killed_executors") or totals["tasks_stolen"] >= 20
+    assert not scenario_name.startswith("stragglers") or totals["backups_won"] >= 20
 
 
 @pytest.mark.long

@@ -78,6 +78,8 @@ class Executors(Protocol):
 
     def get_current_tile(self, slot: int) -> int: ...
 
+    def get_cpu_seconds(self, slot: int) -> float: ...
+
 
 class _EpochState:
     def __init__(self, context: EpochContext, transfers: TransferEngine) -> None:
@@ -212,10 +214,10 @@ class NodeMachine:
                 self._epoch.shortage_deadline = inf
 
     def handle_busy_tick(self, now: float) -> None:
-        current_tiles = {
-            slot: self._executors.get_current_tile(slot) for slot in self._scheduler.issue.running
-        }
-        self._perform_actions(self._scheduler.handle_event(Tick(now, current_tiles)))
+        slots = self._scheduler.issue.running
+        current_tiles = {slot: self._executors.get_current_tile(slot) for slot in slots}
+        cpu_seconds = {slot: self._executors.get_cpu_seconds(slot) for slot in slots}
+        self._perform_actions(self._scheduler.handle_event(Tick(now, current_tiles, cpu_seconds)))
 
     def advance(self, now: float) -> None:
         """Start the work that has become possible, and report what has changed."""

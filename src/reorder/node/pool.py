@@ -30,7 +30,7 @@ from reorder.executor.messages import (
 from reorder.executor.output_files import OutputFiles, read_file_end, remove_runtime_frames
 from reorder.executor.result_frames import ResultFrameReader
 from reorder.executor.worker import run_executor
-from reorder.linux import create_memory_file
+from reorder.linux import create_memory_file, read_cpu_seconds
 from reorder.node.descendants import assign_process_tag, kill_tagged_processes
 from reorder.node.effect_fence import EffectFence
 from reorder.node.forking import MAX_STOPPED_CHECKS, fork_child, is_child_stopped
@@ -306,6 +306,9 @@ class ExecutorPool:
 
     def get_current_tile(self, slot: int) -> int:
         return self._busy[slot].progress[CURRENT_TILE]
+
+    def get_cpu_seconds(self, slot: int) -> float:
+        return read_cpu_seconds(self._busy[slot].pid)
 
     def get_crash_output(self, slot: int) -> str:
         """Return the text and the Python stack of the tile during which the slot's executor last ended."""

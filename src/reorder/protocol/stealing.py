@@ -1,10 +1,10 @@
-"""Messages by which a node, the thief, runs a subtask of a slow block or a crashed task for its primary."""
+"""Messages by which a node, the thief, runs a subtask of a slow block, a crashed task or a backup task."""
 
 from msgspec import Struct
 
 from reorder.protocol.bulk import BufferLease
 from reorder.protocol.grid import Region
-from reorder.protocol.identifiers import RequestId
+from reorder.protocol.identifiers import RequestId, SequenceNumber
 from reorder.protocol.messages import Dispatch, Message
 
 
@@ -20,6 +20,28 @@ class WorkRefusal(Message):
     pass
 
 
+class BackupOffer(Message):
+    """A task of the sender is blocked or starved. Only a receiver that would run a backup of it answers."""
+
+    offer_id: RequestId
+    sequence: SequenceNumber
+    stage_index: int
+    tile_count: int
+    seconds: float
+    """The task's running time, discounted if the sender's last backups have lost."""
+
+
+class BackupRequest(Message):
+    """The first one for an offer is answered by a WorkGrant."""
+
+    offer_id: RequestId
+
+
+class BackupCancel(Message):
+    request_id: RequestId
+    """Of the WorkGrant."""
+
+
 class WorkGrant(Message):
     """The answer is one WorkResult."""
 
@@ -31,9 +53,10 @@ class WorkGrant(Message):
     squash_count: int
     """The Squash commands that the primary has received. A thief with another count returns the subtask."""
     is_requested: bool = True
-    """False if the task has crashed, and the primary has chosen the receiver."""
+    """Whether this answers a WorkRequest."""
     payloads: dict[bytes, bytes] | None = None
-    """Those of launch, after a second crash. The receiver's own may have been replaced since the dispatch."""
+    """Those of launch, on a second try. The receiver's own may have been replaced since the dispatch."""
+    is_backup: bool = False
 
 
 class ExecutorCrash(Struct, frozen=True, array_like=True):
@@ -54,6 +77,6 @@ class WorkResult(Message):
     crash: ExecutorCrash | None = None
 
 
-NegotiationMessage = WorkOffer | WorkRequest | WorkRefusal
+NegotiationMessage = WorkOffer | WorkRequest | WorkRefusal | BackupOffer | BackupRequest
 """No task waits for one of these, so their loss needs no new epoch."""
-StealingMessage = NegotiationMessage | WorkGrant | WorkResult
+StealingMessage = NegotiationMessage | WorkGrant | WorkResult | BackupCancel

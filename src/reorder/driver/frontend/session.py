@@ -80,6 +80,8 @@ STATISTIC_NAMES = (
     "tasks_reused",
     "tasks_recomputed",
     "tasks_stolen",
+    "backups_started",
+    "backups_won",
     "bytes_cached",
     "cache_hits",
     "cache_evictions",

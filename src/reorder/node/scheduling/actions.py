@@ -1,5 +1,7 @@
 """The events that the scheduler takes besides messages, and the actions that it returns."""
 
+from collections.abc import Mapping
+from types import MappingProxyType
 from typing import NamedTuple
 
 from reorder.executor.messages import TaskRequest, TaskResult
@@ -30,6 +32,8 @@ class Tick(NamedTuple):
     now: float
     current_tiles: dict[int, int]
     """By busy slot: the tile that its task is computing, or -1 if it has not begun."""
+    cpu_seconds: Mapping[int, float] = MappingProxyType({})
+    """By busy slot: the CPU time of its process."""
 
 
 class PeerMessage(NamedTuple):

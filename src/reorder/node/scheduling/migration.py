@@ -64,7 +64,9 @@ class ResultSender:
                 self._stopping_tasks.append(task)
 
     def answer_requests(self, squash_count: int) -> None:
-        while self._requests and all(task.state is CANCELLED for task in self._stopping_tasks):
+        while self._requests and all(
+            task.state is CANCELLED or task.attempt.is_exit_overdue for task in self._stopping_tasks
+        ):
             self._stopping_tasks.clear()
             peer, request = self._requests.popitem()
             if (taken := self._cache.take_result(set(request.shards))) is None:

@@ -21,6 +21,10 @@ def has_finished_tiles(result: TaskResult) -> bool:
     return result.status in (TaskStatus.SUCCESS, TaskStatus.STOPPED) or bool(result.failures)
 
 
+def is_error(result: TaskResult) -> bool:
+    return result.status not in (TaskStatus.SUCCESS, TaskStatus.STOPPED) or bool(result.failures)
+
+
 def find_result_fault(task: Task, result: TaskResult) -> TaskFault | None:
     if result.status == TaskStatus.EXCEPTION and not result.failures:
         return TaskFault((*task.key[:2], result.tile), FaultKind.EXCEPTION, result.detail)

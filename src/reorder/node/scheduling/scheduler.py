@@ -26,6 +26,7 @@ from reorder.node.scheduling.actions import (
 )
 from reorder.node.scheduling.adoption import ResultAdopter
 from reorder.node.scheduling.assembly import plan_part_targets
+from reorder.node.scheduling.backups import BackupScheduler
 from reorder.node.scheduling.finished import FinishedTasks
 from reorder.node.scheduling.issue import MAX_AFFINITY_TASKS, IssueQueue
 from reorder.node.scheduling.launch import NodeLaunch, StageCost
@@ -45,7 +46,7 @@ from reorder.node.scheduling.states import (
     RUNNING,
     STOPPING,
 )
-from reorder.node.scheduling.stealing import GrantedTask, WorkOwner, WorkThief
+from reorder.node.scheduling.stealing import GrantedTask, MovableTask, WorkOwner, WorkThief
 from reorder.node.scheduling.subtasks import can_split_block
 from reorder.node.scheduling.table import TaskTable
 from reorder.node.scheduling.task import (
@@ -79,6 +80,9 @@ from reorder.protocol.messages import (
 )
 from reorder.protocol.result_transfer import ResultHeader, ResultRequest, ResultsExhausted
 from reorder.protocol.stealing import (
+    BackupCancel,
+    BackupOffer,
+    BackupRequest,
     ExecutorCrash,
     WorkGrant,
     WorkOffer,
@@ -110,6 +114,7 @@ class Scheduler:
     _exchange: BufferExchange
     _owner: WorkOwner
     _thief: WorkThief
+    _backups: BackupScheduler
     _result_sender: ResultSender
     result_receiver: ResultReceiver
 
@@ -150,6 +155,9 @@ class Scheduler:
             self._handle_crash,
         )
         self._thief = WorkThief(context, exchange, resolver, self.issue, self._table)
+        self._backups = BackupScheduler(
+            context, exchange, self.issue, self._table, self._owner, self._thief, self._handle_backup_result
+        )
         self._result_sender = ResultSender(context, exchange, self.issue, self._cache)
         if self._view is not None and self.result_receiver.shards_by_peer:
             self._view = None  # Its primaries had not received all results.
@@ -227,6 +235,8 @@ class Scheduler:
             else:
                 while self._barrier_sequences and not self.issue.get_stale_effect_tasks():
                     self._context.tree.barriers.finish_command(self._barrier_sequences.pop())
+                if self._backups.stragglers:
+                    self._backups.close_stragglers()
                 self._thief.request_work()
                 self._result_sender.answer_requests(self._squash_count)
                 return self._take_actions() if table.actions else []
@@ -251,6 +261,7 @@ class Scheduler:
     def forget_stealing_peer(self, peer: str) -> bool:
         """Negotiate no more with peer in this epoch. Return whether it is a peer for stealing."""
         self._thief.handle_refusal(peer)
+        self._backups.forget_peer(peer)
         return self._owner.forget_peer(peer)
 
     def get_activity(self) -> NodeActivity:
@@ -278,7 +289,14 @@ class Scheduler:
                 if subtask := self._thief.handle_grant(peer, message, self._payloads, self._squash_count):
                     self._admit_task(subtask)
             case WorkResult():
-                self._owner.handle_answer(peer, message)
+                if not self._backups.handle_answer(peer, message):
+                    self._owner.handle_answer(peer, message)
+            case BackupOffer():
+                self._backups.handle_offer(peer, message)
+            case BackupRequest():
+                self._backups.handle_request(peer, message, self._squash_count)
+            case BackupCancel():
+                self._backups.handle_cancel(peer, message)
             case ReleaseBuffers():
                 self._exchange.handle_release(message)
             case ResultRequest():
@@ -401,6 +419,7 @@ class Scheduler:
         self._cache.handle_tick(tick.now)
         if table.tasks:
             self._owner.handle_tick()
+            self._backups.handle_tick(tick)
             # The next task must not wait for later tiles that may never end.
             if self.issue.has_only_stalled_tasks(tick.now):
                 next_task = table.backlog.get_next_task()
@@ -424,7 +443,10 @@ class Scheduler:
 
     def _finish_attempt(self, task: Task, result: TaskResult, now: float) -> None:
         self.finished_count += 1
-        task.seconds += now - task.attempt.start_time
+        seconds = now - task.attempt.start_time
+        task.seconds += seconds
+        if result.status is _SUCCESS and not task.is_cancelled and type(task) is not ProbeTask:
+            self._backups.record_attempt(task, seconds)
         if result.read_bytes:
             self._context.tree.statistics["bytes_read"] += result.read_bytes
         for label, tile_count in result.recomputed_tile_counts.items():
@@ -443,6 +465,12 @@ class Scheduler:
         elif isinstance(task, (BlockTask, Subtask)):
             if task.attempt.has_requested_keys and isinstance(task, BlockTask) and has_finished_tiles(result):
                 costs.record_block_cost(task, result, now)
+            self._handle_result(task, result)
+
+    def _handle_backup_result(self, task: MovableTask, result: TaskResult) -> None:
+        if isinstance(task, StolenTask):
+            self._thief.return_result(task, result)
+        else:
             self._handle_result(task, result)
 
     def _handle_result(self, task: BlockTask | Subtask, result: TaskResult) -> None:

@@ -49,8 +49,9 @@ from reorder.storage.interface import Buffer, StorageFullError
 MAX_THIEVES = 32
 
 GrantedTask = BlockTask | Subtask
+MovableTask = GrantedTask | StolenTask
 
-_decode_result = msgpack.Decoder(TaskResult).decode
+decode_result = msgpack.Decoder(TaskResult).decode
 
 
 class WorkOwner:
@@ -85,7 +86,7 @@ class WorkOwner:
             for offset in offsets
             for sign in (1, -1)
         }
-        self._peers = set(self._unoffered_peers)
+        self.peers = set(self._unoffered_peers)
         """The relation is symmetric, so one connection serves the offers of both ends."""
         self._grants: dict[RequestId, tuple[GrantedTask, bool]] = {}
         """Each task that runs elsewhere, and WorkGrant.is_requested."""
@@ -94,7 +95,7 @@ class WorkOwner:
     def forget_peer(self, peer: str) -> bool:
         """Make no further offer to peer, unless it sends a request. Return whether it is one of the peers."""
         self._unoffered_peers.pop(peer, None)
-        return peer in self._peers
+        return peer in self.peers
 
     def handle_tick(self) -> None:
         for request_id in [key for key, (task, _) in self._grants.items() if task.is_cancelled]:
@@ -120,19 +121,27 @@ class WorkOwner:
 
     def grant_task(self, peer: str, task: GrantedTask, squash_count: int, is_requested: bool) -> None:
         """Have peer run task, whose outputs must be allocated."""
-        self._last_request_id += 1
-        request_id = RequestId(self._last_request_id)
-        self._grants[request_id] = task, is_requested
+        grant = self.make_grant(task, squash_count, len(task.crashed_members) > 1)
+        grant.is_requested = is_requested
+        self._grants[grant.request_id] = task, is_requested
         task.set_state(GRANTED)
-        tiles = task.stage.loop.get_tile_ranges(task.block) if isinstance(task, Subtask) else task.block
-        epoch, command = self._context.epoch, task.launch.command
-        grant = WorkGrant(epoch, request_id, command, task.key[1], tiles, squash_count, is_requested)
-        if len(task.crashed_members) > 1:
-            grant.payloads = {key: data for key, data in task.launch.payloads.items() if data is not None}
         self._context.network.send(peer, grant)
 
+    def allocate_request_id(self) -> RequestId:
+        self._last_request_id += 1
+        return RequestId(self._last_request_id)
+
+    def make_grant(self, task: MovableTask, squash_count: int, has_payloads: bool) -> WorkGrant:
+        launch, request_id = task.launch, self.allocate_request_id()
+        is_block = task.stage is launch.descriptor.stages[task.key[1]]
+        tiles = task.block if is_block else task.stage.loop.get_tile_ranges(task.block)
+        grant = WorkGrant(self._context.epoch, request_id, launch.command, task.key[1], tiles, squash_count)
+        if has_payloads:
+            grant.payloads = {key: data for key, data in launch.payloads.items() if data is not None}
+        return grant
+
     def handle_answer(self, peer: str, answer: WorkResult) -> None:
-        if answer.result is None and peer in self._peers:
+        if answer.result is None and peer in self.peers:
             self._unoffered_peers[peer] = None
         task, is_requested = self._grants.pop(answer.request_id, (None, False))
         if task is None or task.is_cancelled:
@@ -164,7 +173,7 @@ class WorkOwner:
         else:
             task.seconds = answer.seconds
             self._context.tree.statistics["tasks_stolen"] += task.tile_count
-            self._on_result(task, _decode_result(answer.result))
+            self._on_result(task, decode_result(answer.result))
 
     def _find_waiting_blocks(self) -> list[BlockTask]:
         return [
@@ -226,13 +235,15 @@ class WorkThief:
             self._requested_peer = None
 
     def request_work(self) -> None:
-        if self._offers and self._requested_peer is None and self._issue.get_oldest_task() is None:
-            waiting_count = sum(
-                isinstance(task, StolenTask) and task.state is not RUNNING for task in self._table.tasks
-            )
-            if self._issue.idle_count > waiting_count:
-                self._requested_peer = next(iter(self._offers))
-                self._context.network.send(self._requested_peer, WorkRequest(self._context.epoch))
+        if self._offers and self._requested_peer is None and self.has_idle_executor():
+            self._requested_peer = next(iter(self._offers))
+            self._context.network.send(self._requested_peer, WorkRequest(self._context.epoch))
+
+    def has_idle_executor(self) -> bool:
+        """Return whether one is left after the ready tasks and the stolen ones that wait for inputs."""
+        return self._issue.get_oldest_task() is None and self._issue.idle_count > sum(
+            isinstance(task, StolenTask) and task.state is not RUNNING for task in self._table.tasks
+        )
 
     def handle_grant(
         self, peer: str, grant: WorkGrant, payloads: dict[bytes, bytes], squash_count: int

@@ -21,9 +21,11 @@ from reorder.node.scheduling.states import (
     FINISHED,
     RUNNING,
     STOPPING,
+    WAITING,
     TaskState,
 )
 from reorder.node.scheduling.task import (
+    AbandonedTask,
     BlockTask,
     ChildTask,
     PrimaryTask,
@@ -282,6 +284,21 @@ class TaskTable:
             self._close_subtask(task)
         elif isinstance(task, BlockTask):
             self._close_cancelled_split(task)
+
+    def abandon_attempts(self, task: Task) -> None:
+        """Stop the executor that runs task, or those of an earlier epoch that it waits for. It stays open."""
+        if task.state is RUNNING:
+            abandoned = self._issue.running[task.attempt.slot] = AbandonedTask(task)
+            abandoned.set_state(RUNNING)
+            abandoned.set_state(STOPPING)
+            task.set_state(WAITING)
+            self.actions.append(StopTask(task.attempt.slot))
+        for other in self._issue.running.values():
+            if other.attempt.waiting_task is task:
+                other.attempt.waiting_task = None
+                task.pending_count -= 1
+                if other.state is DETACHED:
+                    other.set_state(STOPPING)
 
     def release_cancelled_task(self, task: Task, result: TaskResult | None) -> None:
         """The executor of a cancelled task has stopped, with result or by exiting."""

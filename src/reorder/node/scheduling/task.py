@@ -99,11 +99,14 @@ class Task(InputSet):
     def get_output_keys(self) -> list[BlockKey]:
         return [(output.version.id, self.block) for output in self.stage.outputs]
 
+    def get_output_sizes(self) -> list[int]:
+        versions = [output.version for output in self.stage.outputs]
+        return [version.get_region_nbytes(version.get_block_region(self.block)) for version in versions]
+
     def allocate_outputs(self) -> None:
         """Raise StorageFullError if they do not fit. release_buffers frees those that did."""
         store = self.launch.context.store
-        for output in self.stage.outputs[len(self.output_buffers) :]:
-            nbytes = output.version.get_region_nbytes(output.version.get_block_region(self.block))
+        for nbytes in self.get_output_sizes()[len(self.output_buffers) :]:
             self.output_buffers.append(store.allocate(nbytes))
 
     def allocate_only_output(self) -> Buffer:
@@ -179,7 +182,7 @@ class Subtask(ChildTask):
 
 
 class StolenTask(Task):
-    """The Subtask or the crashed BlockTask of another node. Its result goes back to peer."""
+    """A Subtask, a crashed task or the backup of a task of another node. Its result goes back to peer."""
 
     def __init__(self, launch: NodeLaunch, peer: str, grant: WorkGrant) -> None:
         stage, tiles = launch.descriptor.stages[grant.stage_index], grant.tiles
@@ -188,6 +191,18 @@ class StolenTask(Task):
         self.is_whole_block = isinstance(tiles, int)
         self.peer = peer
         self.request_id = grant.request_id
+        self.is_backup = grant.is_backup
+
+
+class AbandonedTask(Task):
+    """The running attempt of a task whose backup has won. It keeps the buffers until its executor stops."""
+
+    def __init__(self, task: Task) -> None:
+        super().__init__(task.launch, task.key[1], task.stage, task.block)
+        self.attempt, self.scratch_bytes = task.attempt, task.scratch_bytes
+        self.input_buffers, task.input_buffers = task.input_buffers, []
+        self.output_buffers, task.output_buffers = task.output_buffers, []
+        task.launch.resolver.share_inputs(self, task)
 
 
 def create_primary_task(launch: NodeLaunch, stage_index: int, block: int) -> PrimaryTask:

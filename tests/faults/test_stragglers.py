@@ -1,0 +1,75 @@
+"""A task that hangs on one host is repeated on another, with the same values, errors and output."""
+
+import os
+import threading
+import time
+
+import numpy as np
+import pytest
+
+import reorder as ro
+
+VALUES = np.arange(3 * 65536.0).reshape(3, -1)
+
+
+@pytest.fixture
+def cluster():
+    with ro.LocalCluster(nodes=3, hosts=3, executors_per_node=1, memory_limit="256MiB") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    with ro.connect(cluster.address, min_block_elements=1) as client:
+        yield client
+
+
+def hang_on(node_pids):
+    if os.getppid() in node_pids:
+        threading.Event().wait()
+
+
+def test_hung_tile_runs_on_another_host_and_prints_once(cluster, client, capsys):
+    node_pids = cluster.node_pids[:1]
+
+    def double_tile(tile, block_id=None):
+        print(f"tile {block_id[0]}")
+        hang_on(node_pids)
+        return tile * 2
+
+    result = ro.map_blocks(double_tile, ro.asarray(VALUES, chunks=(1, -1)), dtype=float)
+    np.testing.assert_array_equal(result, VALUES * 2)
+    assert capsys.readouterr().out == "tile 0\ntile 1\ntile 2\n"
+    assert client.get_stats()["backups_won"] == 1
+
+
+@pytest.mark.long
+def test_hung_tile_raises_its_error_before_those_of_later_tiles(cluster, client):
+    node_pids = cluster.node_pids[:1]
+    array = ro.asarray(VALUES, chunks=(1, -1))
+    pids = np.asarray(ro.map_blocks(lambda _: np.full((1, 1), os.getppid()), array, chunks=(1, 1), dtype=int))
+    hung_index = pids.ravel().tolist().index(node_pids[0])
+
+    def check_tile(tile, block_id=None):
+        hang_on(node_pids)
+        if block_id[0] >= hung_index:
+            raise KeyError(block_id[0])
+        return tile
+
+    with pytest.raises(KeyError) as caught:
+        ro.map_blocks(check_tile, array, dtype=float)
+    assert ro.get_fault(caught.value).tile_index == (hung_index, 0)
+
+
+@pytest.mark.long
+def test_blocked_task_with_side_effects_runs_once(cluster, client, tmp_path):
+    node_pids = cluster.node_pids[:1]
+
+    def append_text(index):
+        with (tmp_path / str(index)).open("a") as file:
+            file.write("text")
+        time.sleep(3 * (os.getppid() in node_pids))
+
+    ro.map(append_text, range(3), side_effects=True)
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["text"] * 3
+    assert client.get_stats()["backups_started"] == 0
