@@ -9,8 +9,10 @@ import zarr
 import reorder as ro
 from reorder.errors import CorruptSourceError, SourceChangedError
 from reorder.files import zarr_transaction
+from reorder.files.object_store.event_loop import wait_for
 from reorder.files.object_store.fsspec_clients import S3Client
-from tests.integration.stores.s3_requests import SECRET, VALUES, list_uploads, read_objects
+from reorder.files.object_store.writers import PART_BYTES
+from tests.integration.stores.s3_requests import SECRET, VALUES, list_uploads, make_store_client, read_objects
 
 pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
 
@@ -128,3 +130,10 @@ def test_array_in_a_local_obstore_is_replaced_with_one_of_lower_rank(tmp_path):
     for values in (VALUES, VALUES[0]):
         ro.to_zarr(ro.asarray(values, chunks=2), store, overwrite=True)
         np.testing.assert_array_equal(zarr.open_array(store)[:], values)
+
+
+def test_large_chunk_is_uploaded_in_concurrent_parts(url, options):
+    values = np.random.default_rng(0).integers(0, 256, (2, PART_BYTES // 2 + 999), np.uint8)
+    ro.to_zarr(ro.asarray(values, chunks=-1), url, storage_options=options)
+    np.testing.assert_array_equal(zarr.open_array(url, storage_options=options)[:], values)
+    assert wait_for(make_store_client(url, options).read_version("c/0/0")).endswith("-2")

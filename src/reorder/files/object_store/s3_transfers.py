@@ -7,6 +7,7 @@ See journal/decisions/s3-transfers.md.
 """
 
 import os
+import select
 import ssl
 import threading
 import time
@@ -14,6 +15,7 @@ from base64 import b64encode
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
+from http.client import HTTPConnection, HTTPResponse, HTTPSConnection
 from importlib import import_module
 from types import SimpleNamespace
 from typing import Any, NamedTuple
@@ -21,7 +23,7 @@ from weakref import WeakKeyDictionary
 
 import deflate
 
-from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, wait_for
+from reorder.files.object_store.event_loop import wait_for
 from reorder.primitives.block_store import Buffer, RangeRead
 
 MIN_BODY_BYTES = 64 << 10
@@ -117,7 +119,15 @@ def _iterate_pieces(views: Sequence[memoryview]) -> Iterator[Buffer]:
     yield pending
 
 
-def _check_response_checksum(response: Any, data: bytes) -> None:
+def _is_open(connection: HTTPConnection) -> bool:
+    """An idle connection becomes readable when the service closes it."""
+    if connection.sock is None:
+        return False
+    (poller := select.poll()).register(connection.sock, select.POLLIN)
+    return not poller.poll(0)
+
+
+def _check_response_checksum(response: HTTPResponse, data: bytes) -> None:
     """Leave to botocore the other algorithms that it validates. The checksum of parts has a dash."""
     for name in (_CRC32_HEADER, "x-amz-checksum-sha1", "x-amz-checksum-sha256"):
         expected = response.headers.get(name, "-")
@@ -137,20 +147,24 @@ class S3Transfers:
             and config.signature_version != "s3"
         )
         self._lock = threading.Lock()
-        self._pools: dict[str, Any] = {}
+        self._tls_context: ssl.SSLContext | None = None
+        self._idle_connections: dict[tuple[str, str], list[HTTPConnection]] = {}
         self._signed_reads: dict[str, _SignedRequest] = {}
         self._resume_time = 0.0
 
-    def _get_pool(self, origin: str) -> Any:
-        """One TLS context serves all connections, because loading the certificates takes 20 ms."""
+    def _take_connection(self, scheme: str, host: str) -> HTTPConnection:
         with self._lock:
-            if origin not in self._pools:
-                options: dict[str, Any] = {"maxsize": MAX_CONCURRENT_COPIES, "timeout": self._timeout}
-                if origin.startswith("https:"):
-                    path = import_module("botocore.httpsession").get_cert_path(self._verify)
-                    options["ssl_context"] = ssl.create_default_context(cafile=path)
-                self._pools[origin] = import_module("urllib3").connection_from_url(origin, **options)
-            return self._pools[origin]
+            connections = self._idle_connections.setdefault((scheme, host), [])
+            while connections:
+                if _is_open(connection := connections.pop()):
+                    return connection
+                connection.close()
+            if scheme == "http:":
+                return HTTPConnection(host, timeout=self._timeout)
+            if self._tls_context is None:  # Loading the certificates takes 20 ms.
+                path = import_module("botocore.httpsession").get_cert_path(self._verify)
+                self._tls_context = ssl.create_default_context(cafile=path)
+            return HTTPSConnection(host, timeout=self._timeout, context=self._tls_context)
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
@@ -165,24 +179,20 @@ class S3Transfers:
     @contextmanager
     def _exchange_request(
         self, method: str, request: _SignedRequest, headers: dict[str, str], body: Any = None
-    ) -> Iterator[Any]:
-        """Yield the response. Its connection is reused only if the block has read the whole body."""
+    ) -> Iterator[HTTPResponse]:
+        """Yield the response. The block must read its whole body."""
         scheme, _, host, path = request.url.split("/", 3)
-        response = self._get_pool(f"{scheme}//{host}").urlopen(
-            method,
-            f"/{path}",
-            body,
-            request.headers | headers,
-            retries=False,
-            redirect=False,
-            preload_content=False,
-            decode_content=False,
-        )
+        connection = self._take_connection(scheme, host)
         try:
-            yield response
-        finally:
-            response.close()
-            response.release_conn()
+            connection.request(method, f"/{path}", body, request.headers | headers)
+            with connection.getresponse() as response:
+                yield response
+                if not response.isclosed() or response.length:
+                    raise TransferError
+        except BaseException:
+            connection.close()
+            raise
+        self._idle_connections[scheme, host].append(connection)
 
     def _sign_read(self, call: ObjectCall, path: str) -> _SignedRequest:
         """The signature does not cover the range, so it serves all reads of the object."""
@@ -201,10 +211,12 @@ class S3Transfers:
             self._translate_errors(),
             self._exchange_request("GET", self._sign_read(call, path), headers) as response,
         ):
-            data = response.read(decode_content=False)
+            data = response.read()
             if response.status == 404 and b"<Code>NoSuchKey</Code>" in data:
                 return None, None
-            if response.status != (206 if headers else 200) or response.length_remaining != 0:
+            if response.status != (206 if headers else 200):
+                raise TransferError
+            if response.length is None and not response.chunked:  # Truncation could not be detected.
                 raise TransferError
             _check_response_checksum(response, data)
             return data, response.headers.get("ETag", "").strip('"')
@@ -217,18 +229,14 @@ class S3Transfers:
             self._translate_errors(),
             self._exchange_request("GET", self._sign_read(call, path), headers) as response,
         ):
-            if response.status != 206 or response.length_remaining != stop - position:
+            if response.status != 206 or response.length != stop - position:
                 raise TransferError
-            piece = memoryview(b"")
             for _, offset, buffer in ranges:
-                while buffer:
-                    while (start := offset - position) >= len(piece):
-                        position += len(piece)
-                        if not (piece := memoryview(response.read(_PIECE_BYTES, decode_content=False))):
-                            raise TransferError
-                    count = min(len(buffer), len(piece) - start)
-                    buffer[:count] = piece[start : start + count]
-                    buffer, offset = buffer[count:], offset + count
+                if len(response.read(offset - position)) + position != offset:
+                    raise TransferError
+                if response.readinto(buffer) != len(buffer):
+                    raise TransferError
+                position = offset + len(buffer)
 
     def send_body(self, call: ObjectCall, method: str, buffers: Sequence[Buffer], **options: Any) -> str:
         """Make a request of put_object or upload_part, and return the ETag."""
@@ -240,7 +248,7 @@ class S3Transfers:
             request = _sign_request(call, method, Body=b"", ChecksumCRC32=_encode_crc32(views), **options)
             headers = {"Content-Length": str(byte_count)}
             with self._exchange_request("PUT", request, headers, _iterate_pieces(views)) as response:
-                response.read(decode_content=False)
+                response.read()
                 if response.status != 200:
                     raise TransferError
                 tag: str = response.headers["ETag"]

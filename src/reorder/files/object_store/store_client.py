@@ -232,13 +232,6 @@ class StoreClient:
     async def begin_upload(self, key: str) -> Upload:
         raise NotImplementedError
 
-    async def send_parts(self, key: str, upload: Upload, data: bytes) -> Upload:
-        starts, tags = range(0, len(data), 1 << 30), []
-        for number, start in enumerate(starts, 1):
-            part = memoryview(data)[start : start + starts.step]
-            tags.append(await asyncio.to_thread(self.upload_part, key, upload, number, [part]))
-        return upload._replace(part_tags=tuple(tags))
-
     def upload_part(
         self, key: str, upload: Upload, number: int, buffers: Sequence[block_store.Buffer]
     ) -> str:

@@ -4,7 +4,7 @@ import secrets
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec import Struct, field, json
 
@@ -18,6 +18,9 @@ from reorder.files.object_store.event_loop import (
 from reorder.files.object_store.snapshots import MAX_BYTES_IN_FLIGHT
 from reorder.files.object_store.store_client import StoreClient, Upload
 from reorder.primitives.execution import send_result
+
+PART_BYTES = 16 << 20
+"""The parts of an upload are sent concurrently. S3 needs at least 5 MiB in each, and at most 10,000 parts."""
 
 
 class WriteReport(Struct):
@@ -36,7 +39,8 @@ class _RequestWindow:
         self._pool = pool
         self._pending: list[tuple[Future[None], int]] = []
 
-    def submit_request(self, send: Callable[[], None], byte_count: int) -> None:
+    def submit_request(self, send: Callable[[], None], views: list[memoryview]) -> None:
+        byte_count = sum(map(len, views))
         while self._pending and sum(size for _, size in self._pending) + byte_count > MAX_BYTES_IN_FLIGHT:
             self._pending.pop(0)[0].result()
         self._pending.append((self._pool.submit(send), max(byte_count, 1 << 20)))
@@ -46,15 +50,31 @@ class _RequestWindow:
             future.result()
 
 
-def write_objects(client: StoreClient, prefix: str, writes: Iterable[FileWrite]) -> None:
-    def send_object(key: str, data: bytes) -> None:
-        wait_for(client.write_object(key, data))
+def _view_buffers(buffers: Iterable[Any]) -> list[memoryview]:
+    views = [view for item in buffers if (view := memoryview(item)).nbytes]
+    return [view.cast("B") if view.c_contiguous else memoryview(view.tobytes()) for view in views]
 
+
+def _split_parts(views: list[memoryview]) -> list[list[memoryview]]:
+    """All parts but the last have PART_BYTES, which some services require."""
+    parts: list[list[memoryview]] = [[]]
+    remaining_bytes = PART_BYTES
+    for view in views:
+        while view:
+            if not remaining_bytes:
+                parts.append([])
+                remaining_bytes = PART_BYTES
+            parts[-1].append(piece := view[:remaining_bytes])
+            view, remaining_bytes = view[len(piece) :], remaining_bytes - len(piece)
+    return parts
+
+
+def write_objects(client: StoreClient, prefix: str, writes: Iterable[FileWrite]) -> None:
     with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS, "reorder-requests") as pool:
         window = _RequestWindow(pool)
         for name, buffers in writes:
-            data = b"".join(buffers)
-            window.submit_request(partial(send_object, join_key(prefix, name), data), len(data))
+            views = _view_buffers(buffers)
+            window.submit_request(partial(client.upload_object, join_key(prefix, name), views), views)
         window.wait_for_requests()
 
 
@@ -98,20 +118,25 @@ class UploadWriter(NamedTuple):
     def write_files(self, writes: Iterable[FileWrite]) -> None:
         client, report = self.client, WriteReport()
         beginnings: dict[str, Future[Upload]] = {}
+        part_tags: dict[str, list[str]] = {}
 
-        def send_parts(key: str, beginning: Future[Upload], data: bytes) -> None:
-            report.uploads[key] = wait_for(client.send_parts(key, beginning.result(), data))
+        def send_part(key: str, index: int, views: list[memoryview]) -> None:
+            part_tags[key][index] = client.upload_part(key, beginnings[key].result(), index + 1, views)
 
         with ThreadPoolExecutor(2 * MAX_CONCURRENT_REQUESTS, "reorder-requests") as pool:
             window = _RequestWindow(pool)
             try:
                 for key, buffers in _separate_removals(self.prefix, writes, report):
-                    beginnings[key] = beginning = pool.submit(wait_for, client.begin_upload(key))
-                    data = b"".join(buffers)
-                    window.submit_request(partial(send_parts, key, beginning, data), len(data))
+                    beginnings[key] = pool.submit(wait_for, client.begin_upload(key))
+                    parts = _split_parts(_view_buffers(buffers))
+                    part_tags[key] = [""] * len(parts)
+                    for index, views in enumerate(parts):
+                        window.submit_request(partial(send_part, key, index, views), views)
             finally:
                 self._write_manifest(beginnings, report)
             window.wait_for_requests()
+        for key, tags in part_tags.items():
+            report.uploads[key] = beginnings[key].result()._replace(part_tags=tuple(tags))
         send_result(json.encode(report).decode())
 
     def _write_manifest(self, beginnings: dict[str, Future[Upload]], report: WriteReport) -> None:
