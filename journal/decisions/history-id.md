@@ -36,6 +36,9 @@ release 0.3 gave the values of another history. A disk that was replaced more th
   unless it votes or has run for 60 s.
 - The replacement of a single coordinator timed out, because the command knew only the address of the one that had exited.
 
+The names in scratch first ended with the history id, which a manual copy shares, so that each cluster deleted the other's arrays. They now end with
+ids that the coordinators derive from the inode and ctime of a marker file. Tokens in the catalog would not do: a copy inherits them.
+
 ## Limits
 
 - A manual copy over directories of release 0.3 is detected only if two segments of one key differ. Those have no token file.

@@ -8,7 +8,7 @@ import threading
 import time
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack
-from functools import cached_property, reduce
+from functools import cached_property, partial, reduce
 from pathlib import Path
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Self
@@ -19,6 +19,7 @@ from reorder.array.core.array import Array
 from reorder.array.core.lowering import create_array, make_literal
 from reorder.array.core.stored_operands import list_stored_operands
 from reorder.array.core.views import ComponentView, ReshapeView, StridedView, apply_view
+from reorder.coordinator.directory_ids import fetch_directory_ids
 from reorder.dashboard.history import SessionHistory
 from reorder.deploy.batch.client_checks import (
     JobMonitor,
@@ -164,7 +165,11 @@ class Client:
         with ExitStack() as resources:
             backend, session = self._open_session(resources)
             resources.callback(session.close)
-            session.scratch.attach_store(scratch_store, get_scratch_prefix(self._connection))
+            session.scratch.attach_store(
+                scratch_store,
+                get_scratch_prefix(self._connection),
+                partial(fetch_directory_ids, self._connection),
+            )
             job_monitor = JobMonitor(self.address, self._connection, session.channel, session.waiter)
             session.waiter.check_cluster = job_monitor.check_jobs
             self._history = SessionHistory()

@@ -183,9 +183,6 @@ def test_restored_copy_and_its_original_keep_each_others_arrays(tmp_path):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(
-    strict=True, raises=ro.ScratchError, reason="a plain copy has the history id of its original"
-)
 def test_copied_data_directory_keeps_the_arrays_of_its_original(tmp_path):
     def start_cluster(name):
         return ro.LocalCluster(2, "256MiB", executors_per_node=1, data_directory=tmp_path / name)
@@ -198,3 +195,7 @@ def test_copied_data_directory_keeps_the_arrays_of_its_original(tmp_path):
         collect_scratch(client)
     with start_cluster("original") as cluster, reconnect(cluster, tmp_path) as client:
         np.testing.assert_array_equal(client.get_published("series").compute(), VALUES)
+    (tmp_path / "original").rename(tmp_path / "renamed")
+    with start_cluster("renamed") as cluster, reconnect(cluster, tmp_path) as client:
+        client.unpublish("series")
+    assert not list_scratch_arrays(tmp_path)

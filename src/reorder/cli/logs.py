@@ -2,18 +2,15 @@
 
 import asyncio
 import re
-import secrets
-from contextlib import closing, suppress
 from pathlib import Path
 
 import click
 
 from reorder.cli import options
-from reorder.coordinator.admin import get_status
+from reorder.coordinator.admin import get_status, request_from_each
 from reorder.deploy.directories import CONNECTION_FILE_NAME
 from reorder.errors import ClusterError
-from reorder.transport.credentials import Credentials, read_connection_file
-from reorder.transport.endpoint import Endpoint
+from reorder.transport.credentials import read_connection_file
 from reorder.transport.process_log import LOG_FILE_NAME, LogRequest, LogTail, read_log_tail
 
 _TIMESTAMP = re.compile(r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d,\d{3}")
@@ -48,7 +45,11 @@ def show_logs(names: tuple[str, ...], connection_file: Path, line_count: int, ti
     if unknown_names := [name for name in names if name not in addresses and name not in directories]:
         raise click.UsageError(f"names={unknown_names} are neither members nor coordinators")
     addresses = {name: address for name, address in addresses.items() if not names or name in names}
-    replies = asyncio.run(_fetch_tails(connection.credentials, set(addresses.values()), line_count, timeout))
+    replies = asyncio.run(
+        request_from_each(
+            connection.credentials, set(addresses.values()), LogRequest(line_count), LogTail, timeout
+        )
+    )
     tails = {name: replies[address] for name, address in addresses.items() if address in replies}
     paths = {tail.path for tail in replies.values()}
     for name, directory in directories.items():
@@ -70,27 +71,3 @@ def merge_logs(lines_by_name: dict[str, list[str]]) -> list[str]:
             timestamp = match[0] if (match := _TIMESTAMP.match(line)) else timestamp
             entries.append((timestamp, f"{name:<{width}} | {line}"))
     return [line for _, line in sorted(entries, key=lambda entry: entry[0])]
-
-
-async def _fetch_tails(
-    credentials: Credentials, addresses: set[str], line_count: int, timeout: float
-) -> dict[str, LogTail]:
-    """Return the replies by address. Stop once no server has answered for timeout seconds."""
-    replies: asyncio.Queue[tuple[str, LogTail | None]] = asyncio.Queue()
-    tails = {}
-    endpoint = Endpoint(
-        credentials,
-        LogTail,
-        lambda peer, tail: replies.put_nowait((peer, tail)),
-        lambda peer: replies.put_nowait((peer, None)),
-        f"admin-{secrets.token_hex(8)}",
-    )
-    with closing(endpoint), suppress(TimeoutError):
-        for address in addresses:
-            endpoint.send(address, LogRequest(line_count))
-        while addresses:
-            peer, tail = await asyncio.wait_for(replies.get(), timeout)
-            addresses = addresses - {peer}
-            if tail is not None:
-                tails[peer] = tail
-    return tails

@@ -5,11 +5,12 @@ import secrets
 import socket
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
-from typing import Any
+from typing import Any, TypeVar
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from reorder.consensus.replica import REPLACEMENT_TIMEOUT
@@ -26,8 +27,10 @@ from reorder.protocol.coordination import (
     ShutdownRequest,
     StatusRequest,
 )
-from reorder.transport.credentials import ConnectionInfo
+from reorder.transport.credentials import ConnectionInfo, Credentials
 from reorder.transport.endpoint import Endpoint
+
+Result = TypeVar("Result")
 
 RETRY_INTERVAL = 0.05
 NO_SPACE_TIMEOUT = 12.0
@@ -164,9 +167,16 @@ def _send_request(
     describe_unmet_condition: Callable[[AdminReply], str | None],
 ) -> AdminReply:
     """Repeat request to every replica until describe_unmet_condition returns None for a leader's reply."""
-    # A separate thread, because the caller's may already run an event loop, as in a notebook.
     is_cancelled = threading.Event()
     coroutine = _poll_replicas(connection, request, timeout, describe_unmet_condition, is_cancelled)
+    # An interrupted request must not be repeated after a later one.
+    return run_in_thread(coroutine, is_cancelled.set)
+
+
+def run_in_thread(
+    coroutine: Coroutine[Any, Any, Result], cancel: Callable[[], None] = lambda: None
+) -> Result:
+    """The caller's thread may already run an event loop, as in a notebook."""
     if not threading.main_thread().is_alive():  # An executor accepts no work at interpreter exit.
         with asyncio.Runner(loop_factory=_ThreadlessEventLoop) as runner:
             return runner.run(coroutine)
@@ -174,7 +184,31 @@ def _send_request(
         try:
             return executor.submit(asyncio.run, coroutine).result()
         finally:
-            is_cancelled.set()  # An interrupted request must not be repeated after a later one.
+            cancel()
+
+
+async def request_from_each(
+    credentials: Credentials, addresses: set[str], request: Struct, reply_type: type[Result], timeout: float
+) -> dict[str, Result]:
+    """Return the replies by address. Stop once no server has answered for timeout seconds."""
+    queue: asyncio.Queue[tuple[str, Result | None]] = asyncio.Queue()
+    replies = {}
+    endpoint = Endpoint(
+        credentials,
+        reply_type,
+        lambda peer, reply: queue.put_nowait((peer, reply)),
+        lambda peer: queue.put_nowait((peer, None)),
+        f"admin-{secrets.token_hex(8)}",
+    )
+    with closing(endpoint), suppress(TimeoutError):
+        for address in addresses:
+            endpoint.send(address, request)
+        while addresses:
+            peer, reply = await asyncio.wait_for(queue.get(), timeout)
+            addresses = addresses - {peer}
+            if reply is not None:
+                replies[peer] = reply
+    return replies
 
 
 async def _poll_replicas(

@@ -20,6 +20,8 @@ REMOVED_MARKER_NAME = f"{MARKER_DIRECTORY_NAME}/removed"
 """Exists from a coordinator's exit after its replacement until the next start."""
 RESTORED_MARKER_NAME = f"{MARKER_DIRECTORY_NAME}/restored-history-id"
 """Has the id that `reorder restore` assigned, until the coordinator has written that to its log."""
+IDENTITY_MARKER_NAME = f"{MARKER_DIRECTORY_NAME}/identity"
+"""Empty, and never changed. See coordinator.directory_ids."""
 REPLICATED_MARKER_CONTENT = b"replicated\n"
 """The content of the leader's file if no shard lacked a copy. A follower's record can be stale."""
 

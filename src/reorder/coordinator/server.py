@@ -20,6 +20,7 @@ from reorder.coordinator.config import (
 )
 from reorder.coordinator.coordinator import TICK_INTERVAL, Coordinator, CoordinatorMessage
 from reorder.coordinator.credential_removal import clean_log_value
+from reorder.coordinator.directory_ids import DirectoryIdReply, DirectoryIdRequest, read_directory_id
 from reorder.durability import make_directory_check
 from reorder.errors import ClusterError
 from reorder.transport.address import parse_address
@@ -49,15 +50,17 @@ async def _serve(config: CoordinatorConfig) -> None:
     for signal_number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
         loop.add_signal_handler(signal_number, stop_signal.set)
 
-    def handle_message(peer: str, message: CoordinatorMessage | LogRequest) -> None:
+    def handle_message(peer: str, message: CoordinatorMessage | LogRequest | DirectoryIdRequest) -> None:
         if isinstance(message, LogRequest):
             endpoint.send(peer, read_log_tail(config.data_directory, message.line_count))
+        elif isinstance(message, DirectoryIdRequest):
+            endpoint.send(peer, DirectoryIdReply(directory_id))
         else:
             coordinator.handle_message(peer, message, time.monotonic())
 
     endpoint = Endpoint(
         config.connection.credentials,
-        CoordinatorMessage | LogRequest,
+        CoordinatorMessage | LogRequest | DirectoryIdRequest,
         handle_message,
         lambda peer: coordinator.handle_link_failure(peer, time.monotonic()),
         on_receive_progress=lambda peer: coordinator.handle_receive_progress(peer, time.monotonic()),
@@ -84,6 +87,7 @@ async def _serve(config: CoordinatorConfig) -> None:
             )
         with suppress(OSError):  # The stamp has been read, and is written again when the replica votes.
             marker_path.parent.mkdir(mode=0o700)
+        directory_id = read_directory_id(config.data_directory)
         log = coordinator.replica.log
         if (restored_path := config.data_directory / RESTORED_MARKER_NAME).exists():
             log.start_restored_history(restored_path.read_text())

@@ -2,7 +2,7 @@
 
 The name of an array begins with the epoch in which its client attached. A client ignores later epochs, so one
 that has been replaced, and does not know it yet, cannot delete the arrays of its successor. The name
-ends with the cluster's history id, because a restored copy has the prefix of its original, which may run.
+ends with the ids of the coordinators' directories, because a copied cluster has the prefix of its original.
 """
 
 import logging
@@ -54,12 +54,19 @@ class _References(NamedTuple):
 
 
 class ScratchCollector:
-    def __init__(self, channel: Channel, core: DriverCore, stores: list[BlockStore], prefix: str) -> None:
+    def __init__(
+        self,
+        channel: Channel,
+        core: DriverCore,
+        stores: list[BlockStore],
+        prefix: str,
+        directory_ids: list[str],
+    ) -> None:
         """The arrays of the cluster are below prefix in each of stores."""
-        assert channel.view is not None and core.link.history_id is not None
+        assert channel.view is not None
         self._channel, self._core, self._stores, self._prefix = channel, core, stores, prefix
         self._epoch = channel.view.epoch
-        self._history_id = core.link.history_id
+        self._directory_ids = directory_ids
         self._names: set[str] = set()
         """The arrays that may have objects."""
         self._pinned_names: set[str] = set()
@@ -76,7 +83,9 @@ class ScratchCollector:
 
     def create_name(self) -> str:
         """Return the name of a new array, which is safe from deletion until unpin_names."""
-        self._pinned_names.add(name := f"{self._epoch}-{secrets.token_hex(12)}-{self._history_id}")
+        self._pinned_names.add(
+            name := f"{self._epoch}-{secrets.token_hex(12)}-{'.'.join(self._directory_ids)}"
+        )
         self._names.add(name)
         self._is_settled = False
         return name
@@ -148,10 +157,10 @@ class ScratchCollector:
                 self._listing_time = time.monotonic() + LATE_WRITE_SECONDS
 
     def _is_own_name(self, name: str) -> bool:
-        """The probe of a connecting client has no history id."""
+        """A probe has no ids. One shared id suffices, because a coordinator may be down or replaced."""
         epoch, _, remainder = name.partition("-")
-        history_id = remainder.partition("-")[2]
-        return epoch.isdecimal() and int(epoch) <= self._epoch and history_id in ("", self._history_id)
+        name_ids = set(remainder.partition("-")[2].split("."))
+        return epoch.isdecimal() and int(epoch) <= self._epoch and bool(name_ids & {"", *self._directory_ids})
 
     def close(self) -> None:
         """Delete what the last commit has dropped. Call this while the channel is still open."""

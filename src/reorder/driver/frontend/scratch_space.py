@@ -1,7 +1,7 @@
 """A client's use of scratch: where new arrays go, and which launches are rewritten to use it."""
 
 import logging
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from reorder.driver.core.requests import SyncLevel
@@ -37,7 +37,9 @@ class ScratchSpace:
         self._exported_stage: Stage | None = None
         self._planned_stages: list[Stage] | None = None
 
-    def attach_store(self, store: BlockStore | None, prefix: str) -> None:
+    def attach_store(
+        self, store: BlockStore | None, prefix: str, fetch_directory_ids: Callable[[], list[str]]
+    ) -> None:
         """New arrays go below prefix in store. Call this before the first launch."""
         channel = self._session.channel
         self._store, self._prefix = store, prefix
@@ -55,7 +57,9 @@ class ScratchSpace:
                 ScratchArray(own_store, old.prefix, old.layout, old.dtype_code)
             )
         if stores:
-            self._collector = ScratchCollector(channel, self._session.core, list(stores.values()), prefix)
+            self._collector = ScratchCollector(
+                channel, self._session.core, list(stores.values()), prefix, fetch_directory_ids()
+            )
 
     @property
     def is_enabled(self) -> bool:
