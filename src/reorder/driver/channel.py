@@ -6,10 +6,12 @@ I/O thread replaces in one step, and the is_done and error of its own requests.
 
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import Future
 from functools import partial
 from typing import TypeVar
 
 from reorder.driver.backend import Backend
+from reorder.driver.core.committed_reads import CommittedRead
 from reorder.driver.core.durability import Snapshot
 from reorder.driver.core.limits import Limits
 from reorder.driver.core.machine import DriverCore
@@ -17,6 +19,7 @@ from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.driver.entry import Entry, EntryState, Failure, Load, StageRecord
 from reorder.driver.launch import Value
 from reorder.errors import ClusterError
+from reorder.primitives.expressions import Expression, Reads
 from reorder.protocol.cluster import View
 from reorder.protocol.identifiers import SequenceNumber
 from reorder.protocol.messages import InterruptedTile, TaskOutput
@@ -64,6 +67,21 @@ class Channel:
 
     def cancel_request(self, request: SyncRequest) -> None:
         self.post(partial(self._core.cancel_request, request))
+
+    def start_committed_read(self, reads: Reads) -> CommittedRead:
+        """Any thread may call this, without the session's lock. The versions of reads must have committed."""
+        self.post(partial(self._core.committed_reads.requests.append, request := CommittedRead(reads)))
+        return request
+
+    def fetch_committed_values(self) -> Future[dict[str, Value]]:
+        """Any thread may call this, without the session's lock."""
+        values = Future[dict[str, Value]]()
+        self.post(lambda: values.set_result(dict(self._core.tables.committed)))
+        return values
+
+    def add_refill_sources(self, url: str, copies: list[tuple[Expression, Expression]]) -> None:
+        """See Refiller.add_checkpoint."""
+        self.post(partial(self._core.refiller.add_checkpoint, url, copies))
 
     def cancel_launches(self, cause: ClusterError | None = None) -> None:
         """Make the oldest unfinished launch fail with LaunchCancelledError, if there is one."""

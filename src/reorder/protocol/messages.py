@@ -4,6 +4,7 @@ Commands travel down the retire tree and reports travel up. An epoch never reuse
 after a squash, so a report about squashed work cannot be mistaken for one about its replacement.
 """
 
+import re
 from enum import IntEnum, IntFlag
 from typing import Any, TypeVar
 
@@ -52,6 +53,14 @@ class FaultKind(IntEnum):
     """A tile that a retry would have reused gave other values. The launch has to run again without reuse."""
     DIGEST_MISMATCH = 7
     """A task of a restricted replay gave other values than in its first run."""
+
+
+def describe_lost_key(key: BlockKey) -> str:
+    return f"no member holds block {key[1]} of version {key[0]}"
+
+
+LOST_KEY_PATTERN = re.compile(r"no member holds block (\d+) of version (\d+)")
+"""Finds the result of describe_lost_key in the detail of a fault with FaultKind.DATA_LOST."""
 
 
 class TaskFault(Struct, frozen=True, array_like=True):
@@ -217,6 +226,8 @@ class Dispatch(Command):
     """By stage and block. The outputs have had their keys before, and get them only with this digest."""
     resumed_ids: dict[int, list[VersionId]] = field(default_factory=dict)
     """By stage: the outputs of a dispatch in an earlier epoch. Their finished blocks move to the new ids."""
+    is_refill: bool = False
+    """The outputs have committed, and only the blocks that no member has are computed."""
 
 
 class DefinePayloads(Command):
@@ -251,6 +262,10 @@ class Replicate(Command):
 
 class CancelReplication(Command):
     """End every Replicate so far without an answer. Blocks that have been copied stay until their Free."""
+
+
+class RetryRepairs(Command):
+    """A refill has ended, so the primaries may have the blocks that were lost."""
 
 
 class Free(Command):
@@ -365,6 +380,7 @@ DataMessage = (
     | StopEffects
     | Replicate
     | CancelReplication
+    | RetryRepairs
     | Free
     | ListBlocks
     | KeepBlocks

@@ -17,6 +17,7 @@ from reorder.protocol.messages import (
     KeepBlocks,
     ListBlocks,
     Replicate,
+    RetryRepairs,
     Squash,
     StopEffects,
     TaskKey,
@@ -75,7 +76,7 @@ class Dispatcher:
                 targets.update(holders if include_backups else holders[:1])
         return sorted(targets)
 
-    def dispatch_entry(self, entry: Entry) -> None:
+    def dispatch_entry(self, entry: Entry, is_refill: bool = False) -> None:
         """Send entry, whose versions have ids. It raises one of ENCODING_ERRORS only before it has sent."""
         payloads: dict[bytes, bytes] = {}
         entry.descriptor = encode_with_digests(entry.make_descriptor(), payloads)
@@ -106,6 +107,7 @@ class Dispatcher:
                 can_reuse=entry.can_reuse,
                 expected_digests=entry.expected_digests,
                 resumed_ids=resumed_ids,
+                is_refill=is_refill,
             )
         )
         self.tree.launches.finish_command(entry.sequence)
@@ -155,6 +157,9 @@ class Dispatcher:
 
     def keep_blocks(self, versions: list[Version]) -> None:
         self.tree.forward_command(KeepBlocks(self.view.epoch, None, self._fan_out, versions))
+
+    def retry_repairs(self) -> None:
+        self.tree.forward_command(RetryRepairs(self.view.epoch, None, self._fan_out))
 
     def cancel_replication(self) -> None:
         self.tree.forward_command(CancelReplication(self.view.epoch, None, self._fan_out))

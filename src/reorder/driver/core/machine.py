@@ -9,6 +9,7 @@ from itertools import chain
 
 from reorder.driver.core.cached_versions import CachedVersions
 from reorder.driver.core.commit import Committer
+from reorder.driver.core.committed_reads import FIRST_REQUEST_ID, CommittedReads
 from reorder.driver.core.cut_policy import MIN_LARGE_CUT_BYTES, CutPolicy, CutUrgency
 from reorder.driver.core.dispatch import Dispatcher
 from reorder.driver.core.effect_barrier import EffectBarrier
@@ -20,6 +21,7 @@ from reorder.driver.core.limits import Limits, compute_limits
 from reorder.driver.core.observation import ObservationTracker
 from reorder.driver.core.reads import BlockReader
 from reorder.driver.core.recovery_policy import RecoveryPolicy, is_drain_step
+from reorder.driver.core.refill import Refiller
 from reorder.driver.core.replay import ReplayController
 from reorder.driver.core.request_queue import RequestQueue
 from reorder.driver.core.requests import LEVELS_WITH_DROPS, SyncRequest
@@ -39,7 +41,17 @@ from reorder.protocol.bulk import DriverBulkNetwork
 from reorder.protocol.cluster import CutCommitted, Notice, Rejected, Shutdown, View
 from reorder.protocol.identifiers import LaunchPosition
 from reorder.protocol.link import CoordinatorLink, DriverIdentity, LinkMessage
-from reorder.protocol.messages import FaultKind, InlinePart, Lease, Message, Missing, Report, TaskFault
+from reorder.protocol.messages import (
+    LOST_KEY_PATTERN,
+    FaultKind,
+    InlinePart,
+    Lease,
+    Message,
+    Missing,
+    Report,
+    TaskFault,
+    describe_lost_key,
+)
 from reorder.protocol.network import Network
 
 MAX_DELAYED_FREE_BYTES = 1 << 20
@@ -81,6 +93,7 @@ class DriverCore:
         self.observations = ObservationTracker(trusts_replay=settings.commit_interval > 0)
         self.recovery = RecoveryPolicy(settings)
         self.kernels = KernelHistory()
+        self.refiller = Refiller(self.statistics)
         self.view: View | None = None
         self.is_attached = False
         self.retired_load = Load()
@@ -91,6 +104,9 @@ class DriverCore:
         self._network = network
         self._bulk = bulk
         self._reader = BlockReader(network, bulk, self._report_unreachable)
+        self.committed_reads = CommittedReads(
+            BlockReader(network, bulk, self._report_unreachable, FIRST_REQUEST_ID)
+        )
         self._result_reader = LeasedResultReader(bulk, self._report_unreachable)
         self._cut_policy = CutPolicy(settings.commit_interval)
         self._last_position = self._last_launch_position = LaunchPosition(0)
@@ -184,6 +200,7 @@ class DriverCore:
                 self._result_reader.start_reads(self.window.dispatcher)
             elif isinstance(message, InlinePart | Lease | Missing):
                 self._requests.reader.handle_answer(message)
+                self.committed_reads.reader.handle_answer(message)
 
     def handle_link_failure(self, peer: str, now: float) -> None:
         if self.link.is_coordinator(peer):
@@ -246,6 +263,7 @@ class DriverCore:
             self.limits, self._checked_movable_bytes = limits, 0
         if self.is_attached:
             self._replay.begin_epoch(self.recovery.forces_cuts)
+            self.refiller.begin_epoch(self.window.dispatcher)
         self.observations.begin_epoch(self.window.dispatcher.can_replicate)
         self.is_attached = True
         if self.recovery.has_too_many_restarts:
@@ -256,6 +274,7 @@ class DriverCore:
         # The nodes cancel all tasks themselves, so the old epoch needs no more commands.
         self.window.dispatcher.mute()
         self._requests.reader.forget_pulls()
+        self.committed_reads.reader.forget_pulls()
         self._result_reader.end_epoch()
         self.effect_barrier.handle_epoch()
         self.committer.handle_cut_number(view.catalog.cut_number)
@@ -292,9 +311,9 @@ class DriverCore:
         self._replay.copy_finished_passes(self.limits, now)
         if recovery.have_predictions_expired:
             window.discard_predictions()
-        if reader.lost_block is not None and recovery.has_data_loss_timed_out:
-            message = f"no member holds block {reader.lost_block[1]} of version {reader.lost_block[0]}"
-            self._requests.fail_reads(DataLostError(message))
+        if reader.lost_block is not None and recovery.has_data_loss_timed_out and not self._advance_refill():
+            self._requests.fail_reads(DataLostError(describe_lost_key(reader.lost_block)))
+            self.refiller.handle_reported_error()
             self.tables.snapshot.record_loss(self.tables.committed)
         if recovery.has_stall_timed_out and self.committer.is_idle:
             self._abandon_work()
@@ -306,9 +325,12 @@ class DriverCore:
         if self.is_attached:
             self.run_commands()
             self._advance_pipeline()
+            self.committed_reads.serve_requests(self.window.dispatcher)
 
     def _advance_pipeline(self) -> None:
         window, now = self.window, self._now
+        if self._advance_refill():
+            return
         replay = self._replay
         replay.advance(self.limits.window, now)
         if replay.needs_epoch:
@@ -341,6 +363,19 @@ class DriverCore:
             )
             if window.running and not window.running[0].records:
                 self._advance_pipeline()
+
+    def _advance_refill(self) -> bool:
+        """Return whether the pipeline has to wait for a refill, or for the epoch that begins with one."""
+        dispatcher = self.window.dispatcher
+        if (lost_block := self._reader.lost_block) is not None:
+            self.refiller.handle_loss(lost_block[0])
+        for fault in (dispatcher.tree.launches.fault, dispatcher.tree.replicas.fault):
+            is_loss = fault is not None and fault.kind == FaultKind.DATA_LOST
+            if fault and is_loss and (match := LOST_KEY_PATTERN.search(fault.detail.decode())):
+                self.refiller.handle_loss(int(match[2]))
+        if self.refiller.needs_epoch:
+            self.link.report_suspect(dispatcher.view.epoch, None)
+        return self.refiller.advance(dispatcher)
 
     def _update_overloaded_shards(self) -> None:
         usage, limits, view = self.tables.usage, self.limits, self.window.dispatcher.view
@@ -398,6 +433,7 @@ class DriverCore:
         self.on_event(entry)
         entry.state = EntryState.RETIRED
         self.cached_versions.end_entry(entry, is_retired=True)
+        self.refiller.retire_entry(entry)
         self.committer.retire_entry(entry, self._now)
         self.observations.retire_entry(entry)
         self.retired_load = max(self.retired_load, entry.end_load)
@@ -570,6 +606,7 @@ class DriverCore:
         if failure.entry is not None:
             failure.has_printed = failure.entry.position <= self.observations.printed_position
         self.window.discard_entries(retired_entries)
+        self.refiller.handle_reported_error()
 
     def abandon_stalled_work(self, reason: str) -> None:
         if self.recovery.is_stalled and self.committer.is_idle and self.failure is None:

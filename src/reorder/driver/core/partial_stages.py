@@ -89,11 +89,16 @@ def select_blocks(stage: Stage, blocks: Iterable[int]) -> Stage:
     return replace(stage, loop=replace(stage.loop, placement=placement.assign_blocks(shards)))
 
 
-def make_copy_stage(source: Version, target: Version, blocks: Iterable[int]) -> Stage:
-    """Return the stage that copies blocks between two versions with equal blocks."""
+def make_fill_stage(expression: Expression, target: Version) -> Stage:
+    """Return the stage that evaluates expression into the blocks of target."""
     axes = make_identity_axes(len(target.blocks))
     loop = replace(plan_tile_loop(target.blocks, 1), placement=target.placement)
-    return select_blocks(Stage(loop, (Operand(Stored(source), axes),), (Output(target, axes),)), blocks)
+    return Stage(loop, (Operand(expression, axes),), (Output(target, axes),))
+
+
+def make_copy_stage(source: Version, target: Version, blocks: Iterable[int]) -> Stage:
+    """Return the stage that copies blocks between two versions with equal blocks."""
+    return select_blocks(make_fill_stage(Stored(source), target), blocks)
 
 
 def divide_stage(stage: Stage, regions: list[Region], part_count: int) -> Stage | None:

@@ -85,12 +85,14 @@ class BlockReader:
     on_unreachable(address) runs when every attempt to read a part from that member has failed.
     """
 
-    def __init__(self, network: Network, bulk: BulkNetwork, on_unreachable: Callable[[str], None]) -> None:
+    def __init__(
+        self, network: Network, bulk: BulkNetwork, on_unreachable: Callable[[str], None], first_id: int = 1
+    ) -> None:
         self._network = network
         self._bulk = bulk
         self._on_unreachable = on_unreachable
         self._transfers: dict[RequestId, _PartTransfer] = {}
-        self._last_request_id = RequestId(0)
+        self._last_request_id = RequestId(first_id - 1)
         self.request: ReadRequest | None = None
         self.lost_block: BlockKey | None = None
 

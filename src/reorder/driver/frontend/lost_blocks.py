@@ -1,6 +1,5 @@
 """Describes a committed block that no member has, in terms of the user's array and the cluster's hosts."""
 
-import re
 from collections.abc import Iterable
 
 from reorder.driver.call_site import get_source_name
@@ -9,16 +8,15 @@ from reorder.errors import DataLostError
 from reorder.primitives.expressions import Stored
 from reorder.protocol.cluster import Shard, View
 from reorder.protocol.grid import Region, is_empty_region
+from reorder.protocol.messages import LOST_KEY_PATTERN
 from reorder.protocol.version import Version
 
 MAX_LISTED_COUNT = 8
-_LOST_KEY = re.compile(r"no member holds block (\d+) of version (\d+)")
-"""In the text of node.transfer.events.BlockFailure.from_lost_key."""
 
 
 def explain_loss(error: BaseException, view: View | None, values: Iterable[Value]) -> bool:
     """Replace the key of a block in the message of a DataLostError, and return whether values have it."""
-    if not (type(error) is DataLostError and view and (match := _LOST_KEY.search(str(error)))):
+    if not (type(error) is DataLostError and view and (match := LOST_KEY_PATTERN.search(str(error)))):
         return False
     if owners := [(value, item) for value in values for item in value.versions if item.id == int(match[2])]:
         error.args = (str(error).replace(match[0], _describe_loss(owners, int(match[1]), view)),)

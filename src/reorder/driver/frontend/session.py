@@ -71,6 +71,7 @@ STATISTIC_NAMES = (
     "recoveries",
     "replays_restricted",
     "replays_full",
+    "refills",
     "cuts_committed",
     "cuts_abandoned",
     "digest_mismatches",

@@ -52,6 +52,7 @@ from reorder.node.scheduling.table import TaskTable
 from reorder.node.scheduling.task import (
     AliasTask,
     BlockTask,
+    LossCheckTask,
     ProbeTask,
     ReleaseTask,
     StolenTask,
@@ -326,6 +327,8 @@ class Scheduler:
     def _request_inputs(self, task: Task) -> None:
         if type(task) is AliasTask:
             self._resolver.request_local_block(task, cast(Version, task.stage.base), task.block)
+        elif type(task) is LossCheckTask:
+            self._resolver.request_local_block(task, task.stage.outputs[0].version, task.block)
         elif type(task) is not UploadTask:
             reads = group_reads(task.stage.get_block_reads(task.block))
             targets = plan_part_targets(task, reads) if type(task) is BlockTask else {}
@@ -349,6 +352,10 @@ class Scheduler:
             return
         if event.failure is None:
             self._table.resolve_dependency(task)
+        elif type(task) is LossCheckTask:
+            if event.failure.kind == FaultKind.DATA_LOST:
+                self._admit_task(BlockTask(task.launch, task.key[1], task.stage, task.block))
+            self._table.end_task(task)
         else:
             self._table.fail_task(task, TaskFault(task.key, event.failure.kind, event.failure.text.encode()))
 
@@ -368,6 +375,8 @@ class Scheduler:
             case ReleaseTask():
                 self._store.discard((cast(Version, task.stage.released).id, task.block))
                 self._table.finish_task(task, TaskSummary(), [])
+            case LossCheckTask():
+                self._table.end_task(task)
             case UploadTask():
                 self._uploads.start_task(task)
             case _:

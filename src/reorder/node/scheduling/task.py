@@ -143,6 +143,10 @@ class ReleaseTask(PrimaryTask):
     """Frees one block of Stage.released. Its operand exists only once every reader of that has finished."""
 
 
+class LossCheckTask(PrimaryTask):
+    """A block of a refill. It waits for the repair of the block, and a BlockTask follows if that fails."""
+
+
 class BlockTask(PrimaryTask):
     """A block that executors compute, in one attempt or as subtasks."""
 
@@ -209,6 +213,8 @@ def create_primary_task(launch: NodeLaunch, stage_index: int, block: int) -> Pri
     stage = launch.descriptor.stages[stage_index]
     if stage.base is not None and stage.is_block_shared(block):
         return AliasTask(launch, stage_index, stage, block)
+    if launch.command.is_refill:
+        return LossCheckTask(launch, stage_index, stage, block)
     if stage.released is not None:
         return ReleaseTask(launch, stage_index, stage, block)
     return (UploadTask if stage.is_upload else BlockTask)(launch, stage_index, stage, block)

@@ -25,6 +25,7 @@ from reorder.protocol.messages import (
     Pull,
     Release,
     Replicate,
+    RetryRepairs,
     SharedBlock,
 )
 from reorder.protocol.version import BlockKey
@@ -76,6 +77,8 @@ class TransferEngine:
                 self._replicator.add_command(message)
             case CancelReplication():
                 self._replicator.cancel_commands()
+            case RetryRepairs():
+                self.repair.retry_lost_blocks()
 
     def handle_tick(self, now: float, is_repair_stalled: bool) -> None:
         self.repair.handle_tick(now)

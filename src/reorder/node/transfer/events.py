@@ -3,7 +3,7 @@
 from collections import deque
 from typing import NamedTuple
 
-from reorder.protocol.messages import FaultKind
+from reorder.protocol.messages import FaultKind, describe_lost_key
 from reorder.protocol.version import BlockKey, Version
 
 
@@ -13,7 +13,7 @@ class BlockFailure(NamedTuple):
 
     @classmethod
     def from_lost_key(cls, key: BlockKey) -> "BlockFailure":
-        return cls(FaultKind.DATA_LOST, f"no member holds block {key[1]} of version {key[0]}")
+        return cls(FaultKind.DATA_LOST, describe_lost_key(key))
 
 
 class InputResolved(NamedTuple):

@@ -154,13 +154,24 @@ class Repair:
     def start_block(self, key: BlockKey) -> None:
         """Start the copy of key at once, if it is queued or delayed."""
         if (version := self._queue.pop(key, None) or self._delayed_blocks.pop(key, None)) is not None:
-            shard = self._context.view.get_block_shard(version, key[1])
-            draining = self._draining_sources.choose_sources(version.placement.get_shard(key[1]), key)
-            members = dict.fromkeys((*shard.holders, *draining, *shard.former_holders))
-            sources: _Sources = [index for index in members if index != self._context.index]
-            if draining and shard.holders[0] != self._context.index:
-                sources = [None]
-            self._try_sources(version, key[1], sources)
+            self._try_sources(version, key[1], self._list_sources(version, key[1]))
+
+    def _list_sources(self, version: Version, block: int) -> _Sources:
+        shard, key = self._context.view.get_block_shard(version, block), (version.id, block)
+        draining = self._draining_sources.choose_sources(version.placement.get_shard(block), key)
+        if draining and shard.holders[0] != self._context.index:
+            return [None]
+        members = dict.fromkeys((*shard.holders, *draining, *shard.former_holders))
+        return [index for index in members if index != self._context.index]
+
+    def retry_lost_blocks(self) -> None:
+        """A copy in flight may have asked the primary before that had the block, so it asks again too."""
+        for key, (copy, _) in self._active.items():
+            self._active[key] = (copy, self._list_sources(copy.version, copy.block))
+        versions = self._context.view.catalog.versions
+        self._queue.update((key, versions[key[0]]) for key in sorted(self._waiters.lost_keys))
+        self._waiters.lost_keys.clear()
+        self.lacks_only_lost_blocks = self._is_saving_remainder = False
 
     def handle_copy_end(self, event: CopyEnded) -> None:
         if (key := (event.version.id, event.block)) in self._active:

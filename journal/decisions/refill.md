@@ -1,0 +1,37 @@
+# Refilling lost blocks
+
+**Problem.** After half of the hosts had died, a published name was resumed from its checkpoint, but every array that the program held raised
+`DataLostError`, although the store had its values.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Bind the registers to the checkpoint, as for published names | Needs no memory. But launches that have returned already name the lost version, so they would be rolled back with an error |
+| Substitute the source in each descriptor | Reads of the client, partial writes and cuts would each need the same substitution, and the shard would never count as repaired |
+| A node's repair reads the store itself | A node runs no code outside a launch, and would need the credentials and the map |
+| One dispatch at the start of an epoch computes the lost blocks under their old keys | Chosen. Every later launch, read, cut and repair is unchanged |
+
+## As built
+
+- The driver maps a `Version`, by identity, to up to three sources. An id is never a key, so one that repeats after a restore matches nothing.
+  The map is not stored: a later client resumes published names by their digests.
+- A checkpoint of an array, or of a transpose, flip or reshape of it, adds a source. So does storing a verified source: a restored array, one in
+  scratch, or a fingerprinted file. A partial write inherits the sources of its base for the blocks that it does not touch.
+- The driver does not know which blocks are lost. It dispatches all, and the task of a block first waits for the primary's own repair. Only a
+  block that no member has is read. `RetryRepairs` then lets the backups copy it.
+- The view shows a lost shard by its absent hosts. Holders that restart empty leave no such trace, so the first lost block of a version with a
+  source requests another epoch. That epoch replays the window behind the refill, which spares a second way to order the two.
+- An unreadable source is skipped for this refill only. After the program has received the error, the next loss tries again.
+
+## Limits
+
+- Nothing else runs during a refill, and it reads the lost blocks of all live arrays, whether or not the program uses them.
+- One damaged object ends the refill of its array from that source, also for the lost blocks that had not been read.
+- A checkpoint of a part of an array refills nothing, and no hold keeps a checkpoint for a refill.
+
+## Checks
+
+`tests/faults/test_refill.py` kills both holders of a shard among four hosts during a loop of launches, in both modes. `tests/simulation/test_refill.py`
+restarts three or all of six nodes with empty disks, up to six times per seed and also during a refill, and checks values, repair and leaks.
+The random programs of `tests.simulation.system` write no checkpoint.

@@ -1,0 +1,99 @@
+"""A block that has lost all copies gets the values of its own version from a checkpoint, or raises."""
+
+import gc
+
+import numpy as np
+import pytest
+
+import reorder as ro
+from reorder.primitives.expressions import Source
+from reorder.primitives.payload import pack_importable
+from reorder.protocol.version import encode_dtype
+from tests.simulation import kernels
+from tests.simulation.block_stores import NodeDisk
+from tests.simulation.test_durable_updates import DurableRun
+from tests.support import mark_long_seeds
+
+VALUES = np.arange(96).reshape(12, 8)
+VIEWS = [lambda x: x, lambda x: x.T, lambda x: x[::-1, None].T, lambda x: x.reshape(4, 3, 8)[..., ::-1]]
+
+
+def write_checkpoint(session, array, expected):
+    """Do what a checkpoint does after its manifest exists. The payload stands for the store."""
+    session.commit()
+    source = Source(
+        array.shape, encode_dtype(array.dtype), pack_importable(expected.copy()), is_verified=True
+    )
+    session.channel.add_refill_sources("store", [(array.get_expression(), source)])
+
+
+def lose_nodes(run):
+    """Half of the nodes, or all of them, return with empty disks. The others may die during the refill."""
+    cluster, random = run.cluster, run.random
+    for node_id in random.sample(sorted(cluster.nodes), random.choice([3, 3, 6])):
+        node = cluster.nodes[node_id]
+        node.process.kill()
+        run.session.backend.sleep(random.choice([0, 0, 0.002, 0.05, 1]))
+        cluster.start_node(node_id, None, node.member.host, node.member.executor_count, NodeDisk())
+
+
+@pytest.mark.parametrize("seed", mark_long_seeds(range(30), 4))
+def test_checkpointed_arrays_survive_repeated_losses(seed):
+    run = DurableRun(seed, node_count=6)
+    with run.connect(commit_interval=1000) as session:
+        array, expected = ro.asarray(VALUES, chunks=2).persist(), VALUES.copy()
+        for step in range(3):
+            view = run.random.choice(VIEWS)
+            write_checkpoint(session, view(array), view(expected))
+            session.default_mode = run.random.choice(["precise", "deferred"])
+            if run.random.random() < 0.5:
+                lose_nodes(run)
+                session.publish("copy", [(array.get_expression(), array.tiles)])
+                session.unpublish("copy")
+            result = array.map_blocks(kernels.transform_tile, step=step, dtype=np.int64)
+            lose_nodes(run)
+            np.testing.assert_array_equal(array[1::2].compute(), expected[1::2])
+            expected = 3 * expected + step
+            np.testing.assert_array_equal(result.compute(), expected)
+            array = result
+            run.cluster.record_progress()
+        session.commit()
+        assert session.get_statistics()["refills"]
+        while not (run.cluster.is_stable() and run.cluster.is_repaired()):
+            session.backend.sleep(0.01)
+        assert run.cluster.has_every_block()
+        del array, result
+        gc.collect()
+        session.commit()
+        session.backend.sleep(1)
+        assert not run.cluster.find_leaks()
+
+
+@pytest.mark.parametrize("seed", mark_long_seeds(range(6), 2))
+def test_partial_write_keeps_only_the_other_blocks_refillable(seed):
+    run = DurableRun(seed, node_count=6)
+    with run.connect() as session:
+        array, expected = ro.asarray(VALUES, chunks=2).persist(), VALUES.copy()
+        write_checkpoint(session, array, expected)
+        for step in range(run.random.choice([1, 20])):
+            for target in (array, expected):
+                target[step % 2, :2] = -step - 1
+            session.commit()
+        run.restart_nodes(keeps_disks=False)
+        np.testing.assert_array_equal(array[-2:].compute(), expected[-2:])
+        with pytest.raises(ro.DataLostError):
+            array[0].compute()
+
+
+@pytest.mark.parametrize("key", [np.s_[:6], np.s_[::2], np.s_[[0] * 12], np.s_[None, 0]])
+def test_checkpoint_of_a_selection_refills_no_other_elements(key):
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = ro.asarray(VALUES, chunks=2).persist()
+        write_checkpoint(
+            session, np.broadcast_to(array[0], VALUES.shape), np.broadcast_to(VALUES[0], VALUES.shape)
+        )
+        write_checkpoint(session, array[key], VALUES[key])
+        run.restart_nodes(keeps_disks=False)
+        with pytest.raises(ro.DataLostError):
+            array.compute()
