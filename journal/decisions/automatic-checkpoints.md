@@ -11,8 +11,15 @@
 | `publish` alone | A value that is published within the interval would never be written from an idle notebook |
 | Both, and a standby process while no client is attached | Chosen. All three run one class |
 
-A value that is published within the interval, and followed at once by a launch of several intervals, still waits for that launch or for the
-deadline. Only a second driver would remove that.
+A value that is published within the interval, and followed at once by a launch of several intervals, used to wait for that launch.
+
+| Option during a launch | Verdict |
+| --- | --- |
+| Tasks behind the launch | Nodes admit tasks in program order, so they start when the launch ends |
+| A new epoch that begins with the checkpoint, like a [refill](refill.md) | Scales with the nodes, but repeats the tasks of a launch with effects. Not built |
+| The client reads the committed blocks and writes them | Chosen. It needs no executor and no lock. It shares the unchanged names unread, and is limited by the client's link |
+
+The client's write does not restart the interval. Otherwise a loop of launches slightly shorter than it would never write by tasks, or prune.
 
 - The thread must not receive the program's errors. It waits for the commit without rolling back, and gives up if a failure is pending. Only
   near the deadline does it roll back, and it then leaves the error for the program's next call.
@@ -31,8 +38,7 @@ leaves a checkpoint that is kept.
 ## After a loss
 
 A name whose digest equals the recorded one is published again as a reference to the checkpoint. The values are equal, so the trigger may be a
-guess: a shard without any former holder, or a `DataLostError`. Arrays that the program holds are not restored, which would need a map from
-versions to checkpoint entries.
+guess: a shard without any former holder, or a `DataLostError`. Arrays that the program holds are [refilled](refill.md).
 
 ## Measurements
 

@@ -40,6 +40,10 @@ delete its own objects, which leaves a full store as it was. The cost is that a 
 A hold is an object outside the sequence, so that a restore does not take a number, and works in a read-only store. It has no expiry: a published
 array can outlive any client.
 
+An unchanged restored array was shared unread, so a prune could delete the last intact copy of a damaged object. Tasks now compare its frames with
+their checksums, without decompressing them. A write that cannot afford that, or must not fail for it, lists the array in its manifest, and
+the prune reads it.
+
 Removing each of five checks of the protocol fails `tests/faults/test_checkpoint_faults.py`. Two such changes passed its first version,
 which lacked two consecutive prunes and the restore of an old checkpoint. Eight kills of all processes of one or two writing and pruning clusters,
 and a full `tmpfs`, left every listed checkpoint intact. A power loss, NFS, Lustre and GCS were not tried.

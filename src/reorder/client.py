@@ -50,7 +50,7 @@ from reorder.driver.launch import Register
 from reorder.driver.runahead.controller import RunaheadController
 from reorder.driver.settings import Mode, Settings
 from reorder.errors import SHUTDOWN_MESSAGE, ClusterError
-from reorder.files.checkpoints.restoring import plan_hold_release
+from reorder.files.checkpoints.restoring import plan_hold_release, release_unused_holds
 from reorder.files.scratch_location import get_scratch_prefix, open_scratch
 from reorder.files.selections import make_arrays_durable, prepare_publication, publish_values
 from reorder.notebook.cleanup import install_cell_cleanup
@@ -272,6 +272,7 @@ class Client:
                 make_arrays_durable(self.session, allow_references)
             else:
                 self.session.sync(allow_references=allow_references)
+            release_unused_holds(self.session)
 
     def register_setup(self, function: Callable[[], object]) -> None:
         """Sync, and call function here and once in each executor, including later ones, before later tasks.

@@ -168,7 +168,11 @@ def test_loss_names_the_latest_checkpoint_and_does_not_supersede_it(tmp_path):
     with start_cluster(tmp_path, nodes=3, replicas=1) as cluster, ro.connect(cluster) as client:
         x = ro.random.default_rng(0).random(3 << 20, chunks=1 << 18).persist()
         client.publish("x", x)
+        expected = float(x.sum())
+        x, published = (x + 1).persist(), x
+        client.sync()
         cluster.kill_node(0)
+        assert float(published.sum()) == expected
         with pytest.raises(ro.DataLostError, match=f"latest checkpoint is number 1 of .* at {tmp_path}"):
             float(x.sum())
         client.write_report(tmp_path / "report.html")

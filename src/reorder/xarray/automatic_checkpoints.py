@@ -1,6 +1,7 @@
 """Resumes the published names of a cluster with checkpoint=url, and writes them when they have changed."""
 
 import copy
+import json
 import logging
 import os
 import socket
@@ -25,12 +26,15 @@ from reorder.deploy.slurm import have_coordinators_exited
 from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.driver.frontend.error_delivery import ErrorDelivery
 from reorder.driver.frontend.faults import FaultHistory, label_registers
+from reorder.driver.frontend.publication import view_values
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import PART_SEPARATOR, PUBLISHED_PREFIX, Value
-from reorder.errors import ClusterError, CorruptSourceError
+from reorder.errors import ClusterError, CorruptSourceError, DiscardedArrayError
 from reorder.files.checkpoints import cluster_records
-from reorder.files.checkpoints.catalog import describe_checkpoint, read_manifest
+from reorder.files.checkpoints.catalog import Manifest, describe_checkpoint, read_manifest
+from reorder.files.checkpoints.client_writing import ClientWrite, FileReferenceError
 from reorder.files.checkpoints.cluster_records import ClusterRecord
+from reorder.files.checkpoints.restoring import add_refill_sources
 from reorder.files.checkpoints.writing import write_arrays
 from reorder.files.object_store.block_store import open_block_store
 from reorder.primitives.block_store import BlockStore
@@ -38,7 +42,7 @@ from reorder.primitives.expressions import get_nbytes
 from reorder.transport.credentials import ConnectionInfo
 from reorder.xarray.checkpoint_values import ValueEncoder
 from reorder.xarray.checkpoints import publish_checkpoint, record_latest_checkpoint
-from reorder.xarray.publishing import get_published
+from reorder.xarray.publishing import get_published, join_registers
 
 POLL_SECONDS = 0.5
 MAX_TIME_FRACTION = 0.1
@@ -73,6 +77,12 @@ class Checkpointer:
         """The epoch of the last lost shard, and the loss_count, that restore_lost_names has handled."""
         self._reported_messages: set[str] = set()
         self._is_closed = threading.Event()
+        self._client_thread: threading.Thread | None = None
+        self._is_client_write_cancelled = threading.Event()
+        self._client_publication_lock = threading.Lock()
+        """Held while the client's write creates its manifest, and updates the record."""
+        self._unreadable_digests: dict[str, str] | None = None
+        """Of the values that the client cannot write."""
         self._record = self._resume_names(connection)
         final_writers[self._certificate] = self.close
         self._thread = threading.Thread(target=self._run_thread, name="reorder-checkpoint", daemon=True)
@@ -117,6 +127,7 @@ class Checkpointer:
         if state == self._restored_state:
             return
         with session.get_lock():
+            self._cancel_client_write()
             record, digests = self._record, self._compute_digests()
             stored_names = {_get_name(key) for key, value in self._list_values() if value.versions}
             names = {name for name in stored_names if digests[name] == record.digests.get(name)}
@@ -132,9 +143,12 @@ class Checkpointer:
         items = sorted(self._session.registers.published.copy().items())
         return [(key, value) for key, register in items if (value := register.value) is not None]
 
-    def _compute_digests(self) -> dict[str, str]:
+    def _compute_digests(self, values: list[tuple[str, Value]] | None = None) -> dict[str, str]:
         """Each client draws the serials of its versions at random, so equal descriptions are equal values."""
-        values, (cached_values, digests) = self._list_values(), self._digest_cache
+        values, (cached_values, digests) = (
+            self._list_values() if values is None else values,
+            self._digest_cache,
+        )
         if values != cached_values:
             hashes: dict[str, xxh3_128] = defaultdict(xxh3_128)
             for key, value in values:
@@ -175,6 +189,7 @@ class Checkpointer:
         if not self._session.lock.acquire(timeout=POLL_SECONDS):
             if not self._is_writing:
                 self._cancel_near_deadline()
+                self._start_client_write()
             return False
         try:
             self._write_due_changes()
@@ -206,6 +221,7 @@ class Checkpointer:
                 if self._is_closed.is_set():
                     return False
                 self._cancel_near_deadline()
+                self._start_client_write()
             if channel.failure is not None:
                 if not self._is_deadline_near():
                     return False
@@ -232,8 +248,73 @@ class Checkpointer:
 
     def _write_due_changes(self) -> None:
         with self._session.lock:
-            if not self._is_closed.is_set() and self._is_due() and self._commit_program():
+            if self._is_closed.is_set() or not self._is_due():
+                return
+            if self._commit_program():
                 self.write_changes()
+            else:
+                self._start_client_write()
+
+    def _start_client_write(self) -> None:
+        """The tasks of a checkpoint would have to wait. A write by tasks cancels this one if it can begin."""
+        with self._client_publication_lock:
+            is_running = self._client_thread is not None and self._client_thread.is_alive()
+            if not (is_running or self._is_writing or self._is_closed.is_set()):
+                self._is_client_write_cancelled = threading.Event()
+                self._client_thread = threading.Thread(
+                    target=self._run_client_write,
+                    args=[self._is_client_write_cancelled],
+                    name="reorder-checkpoint-write",
+                    daemon=True,
+                )
+                self._client_thread.start()
+
+    def _cancel_client_write(self) -> None:
+        """Once this has returned, that write publishes nothing."""
+        with self._client_publication_lock:
+            self._is_client_write_cancelled.set()
+
+    def _run_client_write(self, is_cancelled: threading.Event) -> None:
+        try:
+            table = self._session.channel.fetch_committed_values().result(RETRY_SECONDS)
+            items = sorted(item for item in table.items() if item[0].startswith(PUBLISHED_PREFIX))
+            if (digests := self._compute_digests(items)) not in (
+                self._record.digests,
+                self._unreadable_digests,
+            ):
+                self._write_from_client(table, digests, is_cancelled)
+        except FileReferenceError:
+            self._unreadable_digests = digests
+        except DiscardedArrayError:
+            pass  # A name has been published again.
+        except Exception as error:
+            if not is_cancelled.is_set():
+                self._report_failure(error)
+
+    def _write_from_client(
+        self, table: dict[str, Value], digests: dict[str, str], is_cancelled: threading.Event
+    ) -> None:
+        session, store, record = self._session, self.store, self._record
+        self._check_other_clusters()
+        write = ClientWrite(session.channel, store, is_cancelled)
+        old_documents = write.parent.values if write.parent and write.parent.number == record.number else {}
+        encoder, documents, unchanged_keys = ValueEncoder(write.read_array), {}, set[str]()
+        for name in (name for name in digests if PUBLISHED_PREFIX + name in table):
+            value, key_count = join_registers(*view_values(session, table, name)), len(encoder.arrays)
+            if self._is_encodable(name, value, ValueEncoder(write.read_array)):
+                documents[name] = encoder.encode_value(value, name)
+                # Equal documents have the same key at each position.
+                is_same_document = json.dumps(documents[name]) == json.dumps(old_documents.get(name))
+                if is_same_document and digests[name] == record.digests.get(name):
+                    unchanged_keys.update(list(encoder.arrays)[key_count:])
+        with write.clean_up():
+            entries = write.write_objects(encoder.arrays, unchanged_keys)
+            with self._client_publication_lock:
+                if not is_cancelled.is_set() and (manifest := write.create_manifest(documents, entries)):
+                    self._record_manifest(store, manifest)
+                    add_refill_sources(session.channel, store, manifest, encoder.arrays)
+                    self._record = replace(record, number=manifest.number, digests=digests)
+                    cluster_records.write_cluster_record(store, self._cluster_id, self._record)
 
     def follow_explicit_checkpoint(self, url: Any, options: Mapping[str, Any] | None) -> None:
         """The next cluster resumes an automatic checkpoint, which must not be older than one at its url."""
@@ -246,12 +327,8 @@ class Checkpointer:
         is_last, self._deadline_error = self._is_deadline_near(lead_count=2), None
         try:
             self._write_names()
-        except _SupersededError as error:
-            self._retry_time, self._session.checkpoint_error = inf, str(error)
-            _logger.warning("%s", error)
-            return False
         except Exception as error:
-            if is_last and isinstance(error, ClusterError):
+            if is_last and isinstance(error, ClusterError) and type(error) is not _SupersededError:
                 self._deadline_error = copy.copy(error)  # Its traceback would keep arrays alive.
             self._report_failure(error)
             return False
@@ -262,24 +339,31 @@ class Checkpointer:
         with session.lock, session.waiter.isolate_errors(FaultHistory(session)):
             if not self._has_changes():
                 return
-            self.restore_lost_names()
-            digests = self._compute_digests()
             start_time, self._is_writing, interval = time.monotonic(), True, 0.0
             try:
+                self._cancel_client_write()
+                self.restore_lost_names()
+                digests = self._compute_digests()
                 self._check_other_clusters()
-                values = {name: self._get_encodable_value(name) for name in session.get_published_names()}
-                values = {name: value for name, value in values.items() if value is not None}
-                number, nbytes = self._write_values(self.store, values)
+                values = {name: get_published(session, name) for name in session.get_published_names()}
+                values = {
+                    name: item
+                    for name, item in values.items()
+                    if self._is_encodable(name, item, ValueEncoder())
+                }
+                manifest = self._write_values(self.store, values)
+                nbytes = describe_checkpoint(manifest).nbytes
                 self._record = record = replace(
                     self._record,
-                    number=number,
+                    number=manifest.number,
                     digests=digests,
                     max_write_seconds=max(self._record.max_write_seconds, time.monotonic() - start_time),
                     max_write_bytes=max(self._record.max_write_bytes, nbytes),
                 )
                 cluster_records.write_cluster_record(self.store, self._cluster_id, record)
                 interval = self._settings.interval
-                self._prune_store()
+                if "" not in manifest.unverified_arrays.values():  # A prune would read them in this process.
+                    self._prune_store()
             finally:
                 self._is_writing, now = False, time.monotonic()
                 self._due_time = now + max(interval, (now - start_time) / MAX_TIME_FRACTION)
@@ -294,28 +378,31 @@ class Checkpointer:
                 "another URL to keep them, or publish a name to supersede that checkpoint."
             )
 
-    def _get_encodable_value(self, name: str) -> Any:
+    def _is_encodable(self, name: str, value: Any, encoder: ValueEncoder) -> bool:
         """One value that the format cannot hold must not cost the others their checkpoint."""
-        value = get_published(self._session, name)
         try:
-            ValueEncoder().encode_value(value, name)
+            encoder.encode_value(value, name)
         except TypeError as error:
             self._warn_once(f"The checkpoints at {self.store.url} omit the published name {name!r}: {error}")
-            return None
-        return value
+            return False
+        return True
 
-    def _write_values(self, store: BlockStore, values: dict[str, Any]) -> tuple[int, int]:
-        """Return the number and the size of the checkpoint. A damaged resumed array does not prevent it."""
+    def _write_values(self, store: BlockStore, values: dict[str, Any]) -> Manifest:
+        """A damaged resumed array does not prevent the checkpoint. Near the deadline, none is read."""
         encoder = ValueEncoder()
         documents = {name: encoder.encode_value(value, name) for name, value in values.items()}
-        checkpoint = write_arrays(
-            self._session, store, documents, encoder.arrays, is_incremental=True, checks_restored=False
+        is_last = store is self.store and self._is_deadline_near(lead_count=2)
+        manifest = write_arrays(
+            self._session, store, documents, encoder.arrays, True, "skip" if is_last else "record"
         )
-        cluster_records.mark_automatic(store, checkpoint.number, self._cluster_id)
+        self._record_manifest(store, manifest)
+        return manifest
+
+    def _record_manifest(self, store: BlockStore, manifest: Manifest) -> None:
+        cluster_records.mark_automatic(store, manifest.number, self._cluster_id)
         if store is self.store:
-            record_latest_checkpoint(self._session, store, checkpoint)
+            record_latest_checkpoint(self._session, store, describe_checkpoint(manifest))
             self._session.checkpoint_error = ""
-        return checkpoint.number, checkpoint.nbytes
 
     def _prune_store(self) -> None:
         try:
@@ -340,6 +427,10 @@ class Checkpointer:
             cluster_records.prune_automatic(store)
 
     def _report_failure(self, error: Exception) -> None:
+        if type(error) is _SupersededError:
+            self._retry_time, self._session.checkpoint_error = inf, str(error)
+            _logger.warning("%s", error)
+            return
         self._retry_time = time.monotonic() + RETRY_SECONDS
         self._session.checkpoint_error = message = (
             f"The checkpoint at {self.store.url} has failed, and will be tried again. "
@@ -355,6 +446,7 @@ class Checkpointer:
 
     def stop_thread(self) -> None:
         self._is_closed.set()
+        self._cancel_client_write()
         if final_writers.get(self._certificate) == self.close:
             del final_writers[self._certificate]
 

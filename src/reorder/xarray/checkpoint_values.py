@@ -23,7 +23,9 @@ from zarr.abc.codec import BaseCodec
 from zarr.registry import get_codec_class
 
 from reorder.array.core.array import Array
-from reorder.array.core.creation import asarray
+from reorder.array.core.chunking import normalize_chunks
+from reorder.array.core.lowering import upload_array
+from reorder.driver.frontend.session import Session
 from reorder.protocol.grid import Grid, decode_chunks
 from reorder.protocol.version import decode_dtype, encode_dtype
 from reorder.xarray.publishing import prepare_object
@@ -108,7 +110,6 @@ _CONSTRUCTORS: dict[str, Callable[..., Any]] = {
     "inline_array": lambda code, shape, data: np.ndarray(shape, decode_dtype(code), bytearray(data)),
     "masked_array": lambda data, mask, fill_value: np.ma.MaskedArray(data, mask, fill_value=fill_value),
     "string_array": lambda values: values.astype("T"),
-    "distributed_objects": lambda values, chunks: asarray(values, chunks=chunks),
     "cftime": lambda name, calendar, has_year_zero, *fields: _make_cftimes(
         name, calendar, has_year_zero, np.array(fields)
     )[()],
@@ -249,7 +250,9 @@ def _describe_extension_array(values: Any) -> tuple[Any, ...]:
 
 
 class ValueEncoder:
-    def __init__(self) -> None:
+    def __init__(self, read_objects: Callable[[Array], NDArray[Any]] = Array.compute) -> None:
+        """read_objects returns the values of an Array with dtype=object, which its document holds."""
+        self._read_objects = read_objects
         self.arrays: dict[str, Array | NDArray[Any]] = {}
         """By a key that the same place in the same object has in the next checkpoint too."""
         self._keys: dict[int, str] = {}
@@ -292,7 +295,7 @@ class ValueEncoder:
                 )
             return _XARRAY_TAGS[reduced[0]], *reduced[1]
         if isinstance(value, Array):
-            return "distributed_objects", value.compute(), tuple(map(decode_chunks, value.tiles))
+            return "distributed_objects", self._read_objects(value), tuple(map(decode_chunks, value.tiles))
         if type(value) is np.ndarray and not value.dtype.hasobject and value.nbytes <= MAX_INLINE_BYTES:
             return "inline_array", encode_dtype(value.dtype), value.shape, value.tobytes()
         return (
@@ -309,7 +312,7 @@ class ValueEncoder:
         return self._keys[id(array)]
 
 
-def decode_value(document: Any, open_array: Callable[[str, Grid | None], Any]) -> Any:
+def decode_value(session: Session, document: Any, open_array: Callable[[str, Grid | None], Any]) -> Any:
     """open_array returns an Array with the given tiles, or a NumPy array for None."""
     if not isinstance(document, list):
         return document
@@ -319,11 +322,15 @@ def decode_value(document: Any, open_array: Callable[[str, Grid | None], Any]) -
     if tag == "numpy_array":
         return open_array(arguments[0], None)
     if tag == "object_array":
-        items = json.loads(decode_value(arguments[1], open_array).tobytes())
-        return _make_object_array(arguments[0], [decode_value(item, open_array) for item in items])
-    values = [decode_value(item, open_array) for item in arguments]
+        items = json.loads(decode_value(session, arguments[1], open_array).tobytes())
+        return _make_object_array(arguments[0], [decode_value(session, item, open_array) for item in items])
+    values = [decode_value(session, item, open_array) for item in arguments]
     if tag == "dict":
         return dict(zip(values[::2], values[1::2], strict=True))
+    if tag == "distributed_objects":
+        return upload_array(
+            session, "restore", values[0], normalize_chunks(values[1], values[0].shape, values[0].dtype)
+        )
     if tag not in _CONSTRUCTORS:
         raise ValueError(
             f"the checkpoint has a value with tag={tag!r}, which needs a later release of reorder"

@@ -47,7 +47,7 @@ def write_checkpoint(
     for key, array in encoder.arrays.items():
         if isinstance(array, Array) and array.session is not session:
             raise ValueError(f"{key!r} belongs to another client")
-    checkpoint = write_arrays(session, store, documents, encoder.arrays, is_incremental)
+    checkpoint = describe_checkpoint(write_arrays(session, store, documents, encoder.arrays, is_incremental))
     record_latest_checkpoint(session, store, checkpoint)
     return checkpoint
 
@@ -65,7 +65,7 @@ def _decode_values(session: Session, store: BlockStore, manifest: Manifest) -> d
             return CheckpointSource(store, entry)[get_region_slices(make_full_region(entry.layout.shape))]
         return open_array(session, store, entry, tiles)
 
-    return {name: decode_value(document, open_entry) for name, document in manifest.values.items()}
+    return {name: decode_value(session, document, open_entry) for name, document in manifest.values.items()}
 
 
 def restore(
@@ -80,7 +80,8 @@ def restore(
     FileNotFoundError if there is no such checkpoint.
     """
     session, store = get_session(), open_block_store(url, storage_options)
-    return _decode_values(session, store, open_checkpoint(session, store, number, None))
+    with session.get_lock():  # Until the arrays exist, the sync of another thread would end the hold.
+        return _decode_values(session, store, open_checkpoint(session, store, number, None))
 
 
 def publish_checkpoint(

@@ -18,6 +18,7 @@ from reorder.array.core.lowering import make_literal
 from reorder.array.core.reading import evaluate_on_driver
 from reorder.driver.frontend import publication
 from reorder.driver.frontend.session import Session
+from reorder.driver.launch import Register
 from reorder.files.object_store.credentials import is_store_or_file_system
 from reorder.primitives.exceptions import ClassPreservingUnpickler
 from reorder.primitives.public_pickles import remove_credentials
@@ -96,7 +97,10 @@ def prepare_object(data: xr.DataArray | xr.Dataset | xr.DataTree) -> Any:
 
 
 def get_published(session: Session, name: str) -> Any:
-    registers, is_object = publication.copy_values(session, name)
+    return join_registers(*publication.copy_values(session, name))
+
+
+def join_registers(registers: list[Register], is_object: bool) -> Any:
     first, *arrays = map(Array.from_register, registers)
     return join_object(evaluate_on_driver(first.get_expression()).tobytes(), arrays) if is_object else first
 

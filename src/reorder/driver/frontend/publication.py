@@ -3,7 +3,7 @@
 An array is one register. Any other object is a register with its pickle, and one more for each of its arrays.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from reorder.driver.call_site import escape_surrogates
 from reorder.driver.frontend.atomic import apply_steps
@@ -74,6 +74,12 @@ def copy_values(session: FrontEnd, name: str) -> tuple[list[Register], bool]:
     return registers, values[0].origin.operation == _OBJECT_OPERATION
 
 
+def view_values(session: FrontEnd, table: Mapping[str, Value], name: str) -> tuple[list[Register], bool]:
+    """Like copy_values for a rename table, without a launch. The registers keep no version alive."""
+    values = _list_parts(table.get, name)
+    return [Register(session, "", value) for value in values], values[0].origin.operation == _OBJECT_OPERATION
+
+
 def remove_name(session: FrontEnd, name: str) -> None:
     session.begin_operation("unpublish")
     _get_values(session, name)
@@ -81,11 +87,17 @@ def remove_name(session: FrontEnd, name: str) -> None:
 
 
 def _get_values(session: FrontEnd, name: str) -> list[Value]:
-    published, values = session.registers.published, list[Value]()
-    while (register := published.get(_make_key(name, len(values)))) and register.value is not None:
-        values.append(register.value)
+    published = session.registers.published
+    values = _list_parts(lambda key: published[key].value if key in published else None, name)
     if not values or PART_SEPARATOR in name:
         raise KeyError(f"no array is published as name={name!r}; published names: {get_names(session)}")
+    return values
+
+
+def _list_parts(find_value: Callable[[str], Value | None], name: str) -> list[Value]:
+    values: list[Value] = []
+    while (value := find_value(_make_key(name, len(values)))) is not None:
+        values.append(value)
     # The parts of an earlier object remain if its replacement was interrupted.
     return [value for value in values if value.origin == values[0].origin]
 

@@ -10,6 +10,7 @@ import numpy as np
 from msgspec import Struct, msgpack
 from numpy.typing import NDArray
 
+from reorder.errors import CorruptSourceError
 from reorder.files.checkpoints.layout import ArrayLayout
 from reorder.files.checkpoints.objects import (
     OBJECT_ID_BYTES,
@@ -116,7 +117,7 @@ class CheckpointSource:
         values = out if out.dtype == layout.dtype else np.empty(out.shape, layout.dtype)
         parts = split_region(layout.boxes, region)
         if self.store.is_remote and len(parts) > 1:
-            with ThreadPoolExecutor(MAX_CONCURRENT_OBJECTS) as pool:
+            with ThreadPoolExecutor(MAX_CONCURRENT_OBJECTS, "reorder-checkpoint") as pool:
                 list(pool.map(read_part, parts))
         else:
             list(map(read_part, parts))
@@ -136,6 +137,34 @@ class BoxReport(Struct, array_like=True):
     object_id: ObjectId
     reused_ids: set[ObjectId]
     written_bytes: int
+    damage: str = ""
+    """What a CheckpointVerifier has found."""
+
+
+@dataclass(frozen=True)
+class CheckpointVerifier:
+    """A kernel whose tiles are the boxes of entry. It reads their frames, and ignores its operand."""
+
+    store: BlockStore
+    array_index: int
+    entry: ArrayEntry
+
+    def __call__(self, context: TaskContext, values: NDArray[Any]) -> None:
+        with ThreadPoolExecutor(MAX_CONCURRENT_OBJECTS, "reorder-checkpoint") as pool:
+            reports = pool.map(self._verify_box, split_region(self.entry.layout.boxes, context.region))
+            send_result(msgpack.encode(list(reports)))
+
+    def _verify_box(self, item: tuple[int, Region]) -> BoxReport:
+        report = BoxReport(self.array_index, item[0], b"", set(), 0)
+        try:
+            object_id = _find_object_id(self.store, self.entry, item[0])
+            header = read_header(
+                self.store, object_id, get_region_shape(item[1]), self.entry.layout.page_shape
+            )
+            verify_frames(self.store, set(header))
+        except CorruptSourceError as error:
+            report.damage = str(error)
+        return report
 
 
 @dataclass(frozen=True)
@@ -155,7 +184,7 @@ class CheckpointSink:
         """Encode each box while the requests of others are in flight."""
         values, boxes = np.asarray(values, self.layout.dtype), split_region(self.layout.boxes, region)
         reports, writes = [], deque[Future[BoxReport]]()
-        with ThreadPoolExecutor(MAX_CONCURRENT_OBJECTS) as pool:
+        with ThreadPoolExecutor(MAX_CONCURRENT_OBJECTS, "reorder-checkpoint") as pool:
             parent_objects = pool.map(self._read_parent_object, [box for _, box in boxes])
             for (index, box), parent_object in zip(boxes, parent_objects, strict=True):
                 box_values = _view_part(values, box, region)

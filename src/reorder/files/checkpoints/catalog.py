@@ -47,6 +47,8 @@ class Manifest(Struct, kw_only=True):
     """By name, as xarray.checkpoint_values encodes them."""
     arrays: dict[str, ArrayEntry] = {}
     written_bytes: int = 0
+    unverified_arrays: dict[str, str] = {}
+    """By key, those whose earlier objects it shares although they were not read, or had the given damage."""
 
 
 @dataclass(frozen=True)

@@ -7,7 +7,7 @@ from functools import partial
 from typing import NamedTuple
 
 from reorder.errors import CorruptSourceError
-from reorder.files.checkpoints.arrays import list_object_ids
+from reorder.files.checkpoints.arrays import ArrayEntry, list_object_ids
 from reorder.files.checkpoints.catalog import (
     NO_SPACE_ERRORS,
     RESERVE_KEY,
@@ -53,7 +53,13 @@ def verify_checkpoint(store: BlockStore, number: int, verified_ids: set[ObjectId
     except CorruptSourceError as error:
         yield str(error)
         return
-    for key, entry in manifest.arrays.items():
+    yield from _verify_arrays(store, manifest.arrays, verified_ids)
+
+
+def _verify_arrays(
+    store: BlockStore, entries: dict[str, ArrayEntry], verified_ids: set[ObjectId]
+) -> Iterator[str]:
+    for key, entry in entries.items():
         try:
             box_ids = list_object_ids(store, entry)[1 : 1 + entry.layout.box_count]
         except CorruptSourceError as error:
@@ -80,6 +86,15 @@ class PruneResult(NamedTuple):
 def _collect_needed_ids(store: BlockStore, numbers: Iterable[int]) -> set[ObjectId]:
     entries = {entry for number in numbers for entry in read_manifest(store, number).arrays.values()}
     return {object_id for entry in entries for object_id in list_object_ids(store, entry)}
+
+
+def _check_shared_arrays(store: BlockStore, number: int) -> None:
+    """Raise if an array that the writer of a checkpoint has not found intact is damaged."""
+    manifest = read_manifest(store, number)
+    entries = {key: manifest.arrays[key] for key in manifest.unverified_arrays}
+    message = max(manifest.unverified_arrays.values(), default="")
+    if message := message or next(_verify_arrays(store, entries, set()), ""):
+        raise CorruptSourceError(message)
 
 
 def _create_fence(store: BlockStore, catalog: Catalog, kept_numbers: list[int]) -> bool:
@@ -117,6 +132,8 @@ def prune_checkpoints(
             kept_numbers = [item for item in numbers if item in kept_numbers or item not in candidate_numbers]
         try:
             check_objects_exist(store, needed_ids := _collect_needed_ids(store, kept_numbers[-1:]))
+            for number in kept_numbers[-1:]:
+                _check_shared_arrays(store, number)
             needed_ids |= _collect_needed_ids(store, kept_numbers[:-1])
         except CorruptSourceError as error:
             if read_catalog(store).generation != catalog.generation:

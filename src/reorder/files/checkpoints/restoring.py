@@ -11,14 +11,18 @@ import re
 import secrets
 import socket
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
 from reorder.array.core.array import Array
 from reorder.array.core.lowering import create_array
+from reorder.driver.channel import Channel
+from reorder.driver.core.machine import DriverCore
 from reorder.driver.frontend.session import Session
+from reorder.driver.launch import Value
 from reorder.files.checkpoints.arrays import ArrayEntry, CheckpointSource
 from reorder.files.checkpoints.catalog import (
     HOLD_PREFIX,
@@ -30,7 +34,7 @@ from reorder.files.checkpoints.catalog import (
     select_number,
 )
 from reorder.primitives.block_store import BlockStore
-from reorder.primitives.expressions import Source, iterate_leaves
+from reorder.primitives.expressions import Expression, Source, get_versions, iterate_leaves
 from reorder.protocol.grid import Grid
 
 
@@ -59,7 +63,7 @@ def _create_hold(store: BlockStore, key: str) -> bool:
 
 
 def open_checkpoint(session: Session, store: BlockStore, number: int | None, owner: str | None) -> Manifest:
-    """Without owner, the hold ends as in plan_hold_release. Otherwise release_owned_holds ends it."""
+    """Without owner, the hold ends with the restored arrays. Otherwise release_owned_holds ends it."""
     if owner is not None and not re.fullmatch(r"[\w-]+", owner):
         raise ValueError(f"owner={owner!r} may contain only letters, digits, hyphens and underscores")
     while True:
@@ -95,30 +99,68 @@ def plan_hold_release(session: Session, keeps_arrays: bool, ends_cluster: bool) 
         if keeps_arrays or session.channel.snapshot.is_active or not session.is_usable:
             holds = []
         values = [register.value for register in list(session.registers.published.values()) if register.value]
-        leaves = [leaf for value in values for leaf in iterate_leaves(value.expression)]
-        payloads = b"".join([leaf.source.data for leaf in leaves if type(leaf) is Source])
-        holds = [hold for hold in holds if not any(table_id in payloads for table_id in hold.table_ids)]
+        holds = _select_unused_holds(holds, values)
+    return partial(_delete_holds, holds)
 
-    def release_holds() -> None:
-        for hold in holds:
-            with suppress(OSError):  # A remaining hold only takes space.
-                hold.store.delete_objects([hold.key])
 
-    return release_holds
+def release_unused_holds(session: Session) -> None:
+    """End the holds whose restored arrays have all been dropped. Call this after a commit, with the lock."""
+
+    def list_values(core: DriverCore) -> list[Value]:
+        tables = core.tables
+        return [*tables.committed.values(), *tables.retired.values(), *tables.snapshot.superseded.values()]
+
+    if (holds := _session_holds.get(session)) and not session.queue.has_uncommitted_launches():
+        unused_holds = _select_unused_holds(holds, session.inspect_core(list_values))
+        holds[:] = [hold for hold in holds if hold not in unused_holds]
+        _delete_holds(unused_holds)
+
+
+def _select_unused_holds(holds: list[_Hold], values: Iterable[Value]) -> list[_Hold]:
+    leaves = [leaf for value in values for leaf in iterate_leaves(value.expression)]
+    payloads = b"".join({leaf.source.data for leaf in leaves if type(leaf) is Source})
+    return [hold for hold in holds if not any(table_id in payloads for table_id in hold.table_ids)]
+
+
+def _delete_holds(holds: list[_Hold]) -> None:
+    for hold in holds:
+        with suppress(OSError):  # A remaining hold only takes space.
+            hold.store.delete_objects([hold.key])
+
+
+def _make_source(store: BlockStore, entry: ArrayEntry) -> Source:
+    layout, payload = entry.layout, store.pack_payload(CheckpointSource(store, entry))
+    return Source(layout.shape, layout.dtype_code, payload, layout.boxes, is_verified=True)
 
 
 def open_array(session: Session, store: BlockStore, entry: ArrayEntry, tiles: Grid) -> Array:
-    layout, payload = entry.layout, store.pack_payload(CheckpointSource(store, entry))
-    source = Source(layout.shape, layout.dtype_code, payload, layout.boxes, is_verified=True)
     with session.begin_launch("restore") as launch:
-        return create_array(launch, source, tiles)
+        return create_array(launch, _make_source(store, entry), tiles)
+
+
+def add_refill_sources(
+    channel: Channel, store: BlockStore, manifest: Manifest, arrays: Mapping[str, object]
+) -> None:
+    """Let the driver restore lost blocks of arrays, which have the values of manifest, from store."""
+    expressions = {key: array.get_expression() for key, array in arrays.items() if isinstance(array, Array)}
+    copies: list[tuple[Expression, Expression]] = [
+        (expression, _make_source(store, manifest.arrays[key]))
+        for key, expression in expressions.items()
+        if get_versions(expression)
+    ]
+    channel.add_refill_sources(store.url, copies)
+
+
+def is_checkpoint_source(source: Source) -> bool:
+    is_named = CheckpointSource.__name__.encode() in source.source.data
+    return is_named and type(source.source.load()) is CheckpointSource
 
 
 def find_restored_entry(store: BlockStore, array: Array) -> ArrayEntry | None:
     """Return the entry of store that array was restored from, if it is still that whole array."""
     expression = array.get_expression()
-    if type(expression) is not Source or CheckpointSource.__name__.encode() not in expression.source.data:
+    if type(expression) is not Source or not is_checkpoint_source(expression):
         return None
-    source = expression.source.load()
-    is_whole = type(source) is CheckpointSource and source.entry.layout.dtype == expression.dtype
+    source: CheckpointSource = expression.source.load()
+    is_whole = source.entry.layout.dtype == expression.dtype
     return source.entry if is_whole and source.store.url == store.url else None

@@ -1,16 +1,19 @@
 """Writes the arrays of one program position, and publishes them with one manifest."""
 
 import secrets
-from collections.abc import Mapping
+from abc import ABC, abstractmethod
+from collections.abc import Container, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
-from typing import Any
+from contextlib import contextmanager, suppress
+from typing import Any, Literal
 
+import numpy as np
 from msgspec import msgpack
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.file_stages import launch_sinks
+from reorder.array.core.lowering import make_literal
 from reorder.driver.frontend.result_collection import collect_results
 from reorder.driver.frontend.session import Session
 from reorder.errors import CorruptSourceError
@@ -18,6 +21,7 @@ from reorder.files.checkpoints.arrays import (
     ArrayEntry,
     BoxReport,
     CheckpointSink,
+    CheckpointVerifier,
     encode_table,
     list_object_ids,
 )
@@ -25,23 +29,21 @@ from reorder.files.checkpoints.catalog import (
     RESERVE_BYTES,
     RESERVE_KEY,
     Catalog,
-    CheckpointRecord,
     Manifest,
     create_manifest,
-    describe_checkpoint,
     read_catalog,
     read_manifest,
 )
 from reorder.files.checkpoints.layout import plan_layout
 from reorder.files.checkpoints.objects import (
-    check_objects_exist,
     get_object_key,
     get_write_prefix,
     make_write_id,
 )
-from reorder.files.checkpoints.restoring import find_restored_entry
+from reorder.files.checkpoints.restoring import add_refill_sources, find_restored_entry, release_unused_holds
 from reorder.files.sessions import WriteBarrier
 from reorder.primitives.block_store import BlockStore
+from reorder.primitives.expressions import Strided
 from reorder.primitives.tiling import fit_tiles
 from reorder.protocol.grid import make_full_region
 
@@ -51,6 +53,8 @@ CLIENT_TILE_BYTES = 8 << 20
 MAX_CLIENT_THREADS = 16
 
 Values = Array | NDArray[Any]
+RestoredCheck = Literal["raise", "record", "skip"]
+"""What a write does about damage in an unchanged restored array, whose objects it shares."""
 
 
 def write_arrays(
@@ -59,19 +63,21 @@ def write_arrays(
     documents: dict[str, Any],
     arrays: Mapping[str, Values],
     is_incremental: bool,
-    checks_restored: bool = True,
-) -> CheckpointRecord:
-    """Publish a checkpoint of documents, which refer to arrays by their keys.
-
-    With checks_restored, an unchanged restored array that lacks an object raises CorruptSourceError.
-    """
+    restored_check: RestoredCheck = "raise",
+) -> Manifest:
+    """Publish a checkpoint of documents, which refer to arrays by their keys."""
     barrier = WriteBarrier([session], is_transaction=True)
     try:
         with session.get_lock():
             for _ in range(MAX_ATTEMPTS):
-                write = _Write(session, barrier, store, is_incremental, checks_restored)
-                if manifest := write.publish_checkpoint(documents, arrays):
-                    return describe_checkpoint(manifest)
+                write = _TaskWrite(session, barrier, store, is_incremental, restored_check)
+                with write.clean_up():
+                    entries = write.write_objects(arrays)
+                    barrier.commit_launches()
+                    if manifest := write.create_manifest(documents, entries):
+                        add_refill_sources(session.channel, store, manifest, arrays)
+                        release_unused_holds(session)
+                        return manifest
     finally:
         barrier.check_held_launches()
     raise OSError(
@@ -80,42 +86,31 @@ def write_arrays(
     )
 
 
-class _Write:
+class CheckpointWrite(ABC):
     """One attempt, whose objects have their own prefix."""
 
-    def __init__(
-        self,
-        session: Session,
-        barrier: WriteBarrier,
-        store: BlockStore,
-        is_incremental: bool,
-        checks_restored: bool,
-    ) -> None:
-        self._checks_restored = checks_restored
-        self._session, self._barrier, self._store = session, barrier, store
+    def __init__(self, store: BlockStore, is_incremental: bool) -> None:
+        self._store = store
         self._catalog = read_catalog(store)
         self._id = make_write_id(self._catalog.generation)
-        self._parents: dict[str, ArrayEntry] = {}
+        self.parent: Manifest | None = None
         if is_incremental and self._catalog.checkpoint_numbers:
             with suppress(CorruptSourceError):
-                self._parents = read_manifest(store, self._catalog.checkpoint_numbers[-1]).arrays
+                self.parent = read_manifest(store, self._catalog.checkpoint_numbers[-1])
+        self._parents = self.parent.arrays if self.parent else {}
+        self._unverified_arrays: dict[str, str] = {}
         self._written_sizes: dict[bytes, int] = {}
         self._may_be_published = False
 
-    def publish_checkpoint(self, documents: dict[str, Any], arrays: Mapping[str, Values]) -> Manifest | None:
-        """Return None if a prune has intervened, which may delete the objects that were written or reused."""
+    @contextmanager
+    def clean_up(self) -> Iterator[None]:
+        """Surround the attempt. This suppresses an OSError after a prune, which may have deleted objects."""
         try:
-            if RESERVE_KEY not in self._store.list_names():
-                self._store.put_object(RESERVE_KEY, [secrets.token_bytes(RESERVE_BYTES)])
-            entries = self._write_objects(arrays)
-            # The task that created the directory may have died before its fsync.
-            self._store.sync_prefix(get_write_prefix(self._id) if self._written_sizes else "")
-            self._barrier.commit_launches()
-            return self._create_manifest(documents, entries)
+            yield
         except OSError:
             with suppress(OSError):
                 if self._is_fenced(read_catalog(self._store)):
-                    return None
+                    return
             raise
         finally:
             if not self._may_be_published:
@@ -125,7 +120,8 @@ class _Write:
     def _is_fenced(self, catalog: Catalog) -> bool:
         return catalog.generation != self._catalog.generation
 
-    def _create_manifest(self, documents: dict[str, Any], entries: dict[str, ArrayEntry]) -> Manifest | None:
+    def create_manifest(self, documents: dict[str, Any], entries: dict[str, ArrayEntry]) -> Manifest | None:
+        """Return None if a prune has intervened, which may delete the objects that were written or reused."""
         while not self._is_fenced(catalog := read_catalog(self._store)):
             manifest = Manifest(
                 number=catalog.next_number,
@@ -133,6 +129,7 @@ class _Write:
                 values=documents,
                 arrays=entries,
                 written_bytes=sum(self._written_sizes.values()),
+                unverified_arrays=self._unverified_arrays,
             )
             self._may_be_published = True
             if create_manifest(self._store, manifest):
@@ -141,16 +138,19 @@ class _Write:
             self._may_be_published = False
         return None
 
-    def _write_objects(self, arrays: Mapping[str, Values]) -> dict[str, ArrayEntry]:
+    def write_objects(
+        self, arrays: Mapping[str, Values], unchanged_keys: Container[str] = ()
+    ) -> dict[str, ArrayEntry]:
+        """The arrays of unchanged_keys equal those of the parent with the same keys."""
+        if RESERVE_KEY not in self._store.list_names():
+            self._store.put_object(RESERVE_KEY, [secrets.token_bytes(RESERVE_BYTES)])
         entries: dict[str, ArrayEntry] = {}
         sinks: dict[str, CheckpointSink] = {}
         parent_entries = set(self._parents.values())
         for key, array in arrays.items():
             entry = find_restored_entry(self._store, array) if isinstance(array, Array) else None
-            if entry is not None and entry in parent_entries:
-                if self._checks_restored:
-                    check_objects_exist(self._store, list_object_ids(self._store, entry))
-                entries[key] = entry
+            if key in unchanged_keys or (entry is not None and entry in parent_entries):
+                entries[key] = entry or self._parents[key]
                 continue
             tiles = (
                 array.tiles
@@ -163,7 +163,14 @@ class _Write:
                 sinks[key] = CheckpointSink(self._store, self._id, len(sinks), layout, parent)
             else:
                 entries[key] = ArrayEntry(layout, "", 0)
-        reports = self._run_tasks([(sink, arrays[key]) for key, sink in sinks.items()])
+        shared_entries = {key: entry for key, entry in entries.items() if entry.table_length}
+        self._unverified_arrays = dict.fromkeys(shared_entries, "")
+        reports: list[list[BoxReport]] = [[] for _ in sinks]
+        distributed = [
+            (sink, array) for key, sink in sinks.items() if isinstance(array := arrays[key], Array)
+        ]
+        for report in self._write_distributed_arrays(distributed, shared_entries):
+            reports[report.array_index].append(report)
 
         def finish_array(key: str) -> ArrayEntry:
             sink, array = sinks[key], arrays[key]
@@ -174,24 +181,15 @@ class _Write:
         with ThreadPoolExecutor(MAX_CLIENT_THREADS, "reorder-checkpoint") as pool:
             entries.update(zip(sinks, pool.map(finish_array, sinks), strict=True))
         self._check_objects_visible()
+        # The task that created the directory may have died before its fsync.
+        self._store.sync_prefix(get_write_prefix(self._id) if self._written_sizes else "")
         return entries
 
-    def _run_tasks(self, items: list[tuple[CheckpointSink, Values]]) -> list[list[BoxReport]]:
-        """Return the reports for each of items. The tasks of one launch write all distributed arrays."""
-        stages = [
-            (array.get_expression(), sink.layout.boxes, self._store.pack_payload(sink))
-            for sink, array in items
-            if isinstance(array, Array)
-        ]
-        reports: list[list[BoxReport]] = [[] for _ in items]
-        if stages:
-            self._barrier.start_commits()
-            for result in collect_results(
-                self._session, "checkpoint", lambda begin_launch: launch_sinks(begin_launch, stages), True
-            ):
-                for report in msgpack.decode(result, type=list[BoxReport]):
-                    reports[report.array_index].append(report)
-        return reports
+    @abstractmethod
+    def _write_distributed_arrays(
+        self, items: list[tuple[CheckpointSink, Array]], shared_entries: dict[str, ArrayEntry]
+    ) -> list[BoxReport]:
+        """Return the reports of items. Update _unverified_arrays for the shared_entries that are read."""
 
     def _write_table(self, key: str, sink: CheckpointSink, reports: list[BoxReport]) -> ArrayEntry:
         by_box = {report.box_index: report for report in reports}  # A task may have run twice.
@@ -218,3 +216,60 @@ class _Write:
                 f"objects that nodes have written, such as {self._store.get_url(min(missing_keys))}; url "
                 "must name storage that the client and all nodes share"
             )
+
+
+class _TaskWrite(CheckpointWrite):
+    """The tasks of one launch write all distributed arrays, and read the objects of the restored ones."""
+
+    def __init__(
+        self,
+        session: Session,
+        barrier: WriteBarrier,
+        store: BlockStore,
+        is_incremental: bool,
+        restored_check: RestoredCheck,
+    ) -> None:
+        super().__init__(store, is_incremental)
+        self._session, self._barrier, self._restored_check = session, barrier, restored_check
+
+    def _write_distributed_arrays(
+        self, items: list[tuple[CheckpointSink, Array]], shared_entries: dict[str, ArrayEntry]
+    ) -> list[BoxReport]:
+        store, keys = self._store, [] if self._restored_check == "skip" else list(shared_entries)
+        stages = [
+            (array.get_expression(), sink.layout.boxes, store.pack_payload(sink)) for sink, array in items
+        ]
+        for index, key in enumerate(keys):
+            layout = (entry := shared_entries[key]).layout
+            operand = Strided(make_literal(np.False_), layout.shape, (), ((),) * len(layout.shape))
+            stages.append(
+                (operand, layout.boxes, store.pack_payload(CheckpointVerifier(store, ~index, entry)))
+            )
+        if not stages:
+            return []
+        self._barrier.start_commits()
+        results = collect_results(
+            self._session, "checkpoint", lambda begin_launch: launch_sinks(begin_launch, stages), True
+        )
+        reports = [report for result in results for report in msgpack.decode(result, type=list[BoxReport])]
+        messages: dict[str, dict[int, str]] = {key: {} for key in keys}
+        for report in reports:
+            if report.array_index < 0:
+                messages[keys[~report.array_index]][report.box_index] = report.damage
+        for key in keys:
+            self._record_damage(key, shared_entries[key], messages[key])
+        return [report for report in reports if report.array_index >= 0]
+
+    def _record_damage(self, key: str, entry: ArrayEntry, messages: dict[int, str]) -> None:
+        """messages has the damage of each box that a task has read, or an empty string."""
+        try:
+            list_object_ids(self._store, entry)  # An executor may have cached the table.
+            if message := max(messages.values(), default=""):
+                raise CorruptSourceError(message)
+        except CorruptSourceError as error:
+            if self._restored_check == "raise":
+                raise
+            self._unverified_arrays[key] = str(error)
+        else:
+            if len(messages) == entry.layout.box_count:
+                del self._unverified_arrays[key]

@@ -1,0 +1,83 @@
+"""Half of the hosts die after a checkpoint, and the arrays that the program holds still read correctly."""
+
+import re
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import reorder as ro
+from tests.support import wait_until
+
+pytestmark = pytest.mark.long
+
+VALUES = np.random.default_rng(0).random((96, 64, 48))
+
+
+def start_cluster():
+    return ro.LocalCluster(4, "256MiB", executors_per_node=1, hosts=4)
+
+
+def connect_client(cluster, **options):
+    return ro.connect(
+        cluster, min_block_elements=1, max_block_elements=1 << 13, data_loss_timeout=0.5, **options
+    )
+
+
+def upload_values(values):
+    return ro.asarray(values, chunks=(8, 16, -1)).persist()
+
+
+def kill_holders(cluster, client):
+    view = client.session.channel.view
+    cluster.launcher.kill_servers([view.members[index].node_id for index in view.shards[0].holders])
+
+
+@pytest.mark.parametrize("mode", ["precise", "deferred"])
+def test_held_arrays_survive_the_loss_of_half_of_the_hosts_during_launches(tmp_path, mode):
+    with start_cluster() as cluster, connect_client(cluster, mode=mode, commit_interval=1000) as client:
+        array, base = upload_values(VALUES), upload_values(-VALUES)
+        dataset = xr.Dataset({"tas": (("time", "y", "x"), upload_values(2 * VALUES))})
+        ro.to_zarr(upload_values(3 * VALUES), tmp_path / "archive")
+        opened = ro.from_zarr(tmp_path / "archive").persist()
+        view = array[::-3, 5].T
+        client.checkpoint(tmp_path / "store", {"array": array, "flipped": base.T[::-1], "dataset": dataset})
+        result = array
+        for step in range(10):
+            result = ro.map_blocks(lambda tile: tile + 1, result, dtype=result.dtype)
+            if step == 5:
+                kill_holders(cluster, client)
+        np.testing.assert_allclose(result.compute(), VALUES + 10)
+        np.testing.assert_array_equal(view.compute(), VALUES[::-3, 5].T)
+        np.testing.assert_array_equal((base + opened).compute(), -VALUES + 3 * VALUES)
+        np.testing.assert_allclose(dataset.mean("time").tas, 2 * VALUES.mean(axis=0))
+        client.sync()
+        assert client.get_stats()["refills"] and not client.get_faults()
+        wait_until(lambda: not cluster.get_status().repairing_shard_count)
+        (tmp_path / "store").rename(tmp_path / "moved")
+        cluster.launcher.kill_servers([client.session.channel.view.members[0].node_id])
+        np.testing.assert_array_equal(array.compute(), VALUES)  # The refilled blocks have a second copy.
+
+
+def test_error_names_the_slices_that_the_checkpoint_lacks(tmp_path, caplog):
+    with start_cluster() as cluster, connect_client(cluster) as client:
+        intact, unreadable = upload_values(VALUES), upload_values(-VALUES)
+        changed, lineno = ro.asarray(VALUES, chunks=8).persist(), sys._getframe().f_lineno
+        client.checkpoint(tmp_path / "first", {"unreadable": unreadable})
+        client.checkpoint(tmp_path / "second", {"intact": intact, "changed": changed})
+        changed += 1
+        client.sync()
+        (tmp_path / "first").rename(tmp_path / "moved")
+        kill_holders(cluster, client)
+        with pytest.raises(ro.DataLostError, match=rf"{Path(__file__).name}:{lineno} has lost \[") as caught:
+            changed.compute()
+        assert re.search(r"nodes of host-\d, host-\d", str(caught.value))
+        assert re.search(f"number 1 of .* at {tmp_path}/second", str(caught.value.__notes__))
+        with pytest.raises(ro.DataLostError):
+            unreadable.compute()
+        assert f"could not be read from the checkpoint at {tmp_path}/first" in caplog.text
+        np.testing.assert_array_equal(intact.compute(), VALUES)
+        (tmp_path / "moved").rename(tmp_path / "first")
+        np.testing.assert_array_equal(unreadable.compute(), -VALUES)

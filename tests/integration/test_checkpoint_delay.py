@@ -1,0 +1,65 @@
+"""The client writes an automatic checkpoint itself while a launch of the program runs."""
+
+import time
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import reorder as ro
+from reorder.files.checkpoints.catalog import read_manifest
+from reorder.files.checkpoints.maintenance import prune_checkpoints
+from reorder.files.object_store.block_store import open_block_store
+from tests.integration.test_automatic_checkpoints import start_cluster
+
+
+@pytest.mark.long
+def test_periodic_checkpoint_is_written_during_a_launch(tmp_path):
+    def wait_for_checkpoint(tile):
+        deadline = time.monotonic() + 2
+        (tmp_path / "started").touch()
+        while not (tmp_path / "manifest-2").exists() and time.monotonic() < deadline:
+            time.sleep(0.1)
+        return tile + (tmp_path / "manifest-2").exists()
+
+    with (
+        ro.LocalCluster(2, "256MiB", executors_per_node=1, checkpoint=tmp_path) as cluster,
+        ro.connect(cluster) as client,
+    ):
+        client.publish("first", x := ro.zeros(1))
+        client.publish("second", x)
+        client._checkpointer._is_due = (tmp_path / "started").exists  # The interval ends in the launch.
+        assert float(ro.map_blocks(wait_for_checkpoint, x, dtype=x.dtype)[0]) == 1
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("mode", ["precise", "deferred"])
+def test_next_cluster_resumes_what_was_written_while_every_executor_was_busy(tmp_path, mode):
+    values = np.random.default_rng(0).random((40, 300, 200))
+    dataset = xr.Dataset({"tas": (("time", "y", "x"), values[:, ::-2])}, {"time": np.arange(40)}, {"step": 2})
+    dataset["label"] = ("time", np.array(["a", "bc"] * 20, object))
+
+    def wait_for_checkpoint(tile):
+        deadline = time.monotonic() + 60
+        (tmp_path / "started").touch()
+        while not (tmp_path / "automatic/2").exists() and time.monotonic() < deadline:
+            time.sleep(0.1)
+        return tile
+
+    with start_cluster(tmp_path, hosts=2) as cluster, ro.connect(cluster, mode=mode) as client:
+        client.publish("unchanged", ro.asarray(-values, chunks=(4, -1, -1)))
+        array = ro.asarray(values, chunks=(4, -1, -1)).persist()
+        distributed = dataset.copy(data={"tas": array[:, ::-2], "label": ro.asarray(dataset.label.values)})
+        client.publish("dataset", distributed)
+        client._checkpointer._is_due = (tmp_path / "started").exists
+        float(ro.map_blocks(wait_for_checkpoint, array, dtype=array.dtype).sum())
+        client._checkpointer.stop_thread()
+    store = open_block_store(tmp_path)
+    assert read_manifest(store, 2).unverified_arrays == {"unchanged": ""}
+    with start_cluster(tmp_path, nodes=1) as cluster, ro.connect(cluster) as client:
+        xr.testing.assert_identical(client.get_published("dataset").compute(), dataset)
+        np.testing.assert_array_equal(client.get_published("unchanged"), -values)
+    path = min(tmp_path.glob("objects/*/*"), key=lambda path: path.stat().st_mtime_ns)
+    path.write_bytes(path.read_bytes()[:-1] + bytes([path.read_bytes()[-1] ^ 1]))
+    with pytest.raises(ro.CorruptSourceError, match=f"nothing was pruned.*{path}"):
+        prune_checkpoints(store, 1)
