@@ -17,9 +17,12 @@ Pages are boxes, so that a slab along any axis touches few. The first axis is sp
 | --- | --- | --- | --- |
 | 64 KiB, chosen | 1.9%, 5.7%, 5.9% | 1.9%, 1.9%, 14.9% | 1.00, 1.16 |
 | 32 KiB | 2.3%, 5.7%, 2.9% | 2.2%, 1.9%, 8.5% | 1.19, 1.21 |
+| 64 KiB, with deltas | 1.8%, 1.1%, 1.2% | 1.9%, 1.8%, 1.3% | Unchanged for a full checkpoint |
 
-So 5% is met for a change in time, and missed for some spatial slabs of this 0.93 GiB array. Smaller pages do not meet it either, and cost
-the time target. The page count per axis grows with the array until it is 64. The machine had other load: one run on its disk took 1.88 times
+Whole pages miss 5% for spatial slabs of this 0.93 GiB array. Smaller pages do not meet it either, and cost the time target. So a page of which
+little has changed is stored as its XOR with an earlier whole page, compressed with Zstandard. A delta never has a delta as its base, so a read
+takes two frames at most. Four pages of each box are tried first, so that an array that has changed everywhere hardly reads its parent.
+The increment of the columns takes 1.84 CPU-seconds instead of 1.60 (one run each). The page count per axis grows with the array until it is 64. The machine had other load: one run on its disk took 1.88 times
 `to_zarr` with 1.08 times the CPU, and its repetition 0.86.
 
 XXH3-128 is the hash, because the project already depends on it and the threat is damage. A second hash covers the compressed frame, so that

@@ -15,6 +15,7 @@ from click.testing import CliRunner
 import reorder as ro
 from reorder.cli import main
 from reorder.files.checkpoints import layout
+from reorder.files.checkpoints.maintenance import prune_checkpoints, verify_checkpoint
 from reorder.files.object_store.block_store import open_block_store
 from reorder.xarray.checkpoints import publish_checkpoint
 from tests.fixtures import write_checkpoint
@@ -167,6 +168,33 @@ def test_only_changes_are_written(client, tmp_path):
     assert client.checkpoint(tmp_path, {"a": array}, incremental=False).written_bytes > 0.9 * full_bytes
 
 
+@pytest.mark.parametrize("axis", range(3))
+def test_change_of_one_percent_writes_at_most_five(client, tmp_path, axis):
+    array = ro.asarray(VALUES, chunks=(-1, 32, 32))
+    full_bytes = client.checkpoint(tmp_path, {"a": array}).written_bytes
+    array[(slice(None),) * axis + (slice(7, 7 - VALUES.shape[axis] // -100),)] += 1
+    assert client.checkpoint(tmp_path, {"a": array}).written_bytes < 0.05 * full_bytes
+    np.testing.assert_array_equal(ro.restore(tmp_path)["a"].compute(), array.compute())
+
+
+@pytest.mark.parametrize("dtype", ["f4", "c16", "U3"])
+def test_random_changes_survive_prunes_and_damaged_bases(client, tmp_path, dtype):
+    generator, store = np.random.default_rng(0), open_block_store(tmp_path)
+    values = (1000 * VALUES[:90]).astype(dtype)
+    full_bytes = client.checkpoint(tmp_path, {"a": values}).written_bytes
+    for step in range(24):
+        starts = generator.integers(values.shape)
+        key = tuple(slice(start, start + generator.choice([1, 4, 99])) for start in starts)
+        values[key] = np.roll(values, 1, step % 3)[key]
+        if step % 8 == 7:
+            flip_byte(path := list_object_files(tmp_path)[-1], int(generator.integers(path.stat().st_size)))
+        number = client.checkpoint(tmp_path, {"a": values}).number
+        prune_checkpoints(store, 1)
+        assert list(verify_checkpoint(store, number, set())) == []
+        np.testing.assert_array_equal(ro.restore(tmp_path)["a"], values)
+        assert count_stored_bytes(tmp_path) < 4 * full_bytes
+
+
 def test_appended_array_keeps_its_objects(client, tmp_path):
     full_bytes = client.checkpoint(
         tmp_path, {"a": ro.asarray(VALUES[:350], chunks=(50, -1, -1))}
@@ -309,8 +337,8 @@ def test_format_version_1_opens(client, tmp_path):
 def test_later_format_is_refused(client, tmp_path):
     client.checkpoint(tmp_path, {"a": 1})
     path = tmp_path / "manifest-1"
-    path.write_text(path.read_text().replace('"format_version": 1', '"format_version": 2'))
-    with pytest.raises(ValueError, match="format_version=2"):
+    path.write_text(path.read_text().replace('"format_version": 2', '"format_version": 3'))
+    with pytest.raises(ValueError, match="format_version=3"):
         client.checkpoint(tmp_path, {"a": 2})
 
 

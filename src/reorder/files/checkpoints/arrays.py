@@ -16,7 +16,7 @@ from reorder.files.checkpoints.objects import (
     OBJECT_ID_BYTES,
     EncodedObject,
     ObjectId,
-    Page,
+    ParentObject,
     encode_box,
     get_object_key,
     read_box,
@@ -188,7 +188,10 @@ class CheckpointSink:
             parent_objects = pool.map(self._read_parent_object, [box for _, box in boxes])
             for (index, box), parent_object in zip(boxes, parent_objects, strict=True):
                 box_values = _view_part(values, box, region)
-                item = encode_box(self.write_id, box_values, self.layout.page_shape, *parent_object)
+                try:
+                    item = encode_box(self.write_id, box_values, self.layout.page_shape, parent_object)
+                except OSError:
+                    item = encode_box(self.write_id, box_values, self.layout.page_shape)
                 if len(writes) == MAX_CONCURRENT_OBJECTS:
                     reports.append(writes.popleft().result())
                 writes.append(pool.submit(self._write_box, index, box_values, item))
@@ -197,15 +200,14 @@ class CheckpointSink:
     def _write_box(self, index: int, values: NDArray[Any], item: EncodedObject) -> BoxReport:
         """A prune may leave only this checkpoint, so it reuses no page that it has not read."""
         try:
-            verify_frames(self.store, item.reused_pages)
+            reused_ids = verify_frames(self.store, item.reused_pages) - {item.object_id}
         except OSError:
-            item = encode_box(self.write_id, values, self.layout.page_shape)
+            item, reused_ids = encode_box(self.write_id, values, self.layout.page_shape), set()
         if item.buffers:
             self.store.put_object(get_object_key(item.object_id), item.buffers)
-        reused_ids = {page.object_id for page in item.reused_pages} - {item.object_id}
         return BoxReport(self.array_index, index, item.object_id, reused_ids, sum(map(len, item.buffers)))
 
-    def _read_parent_object(self, box: Region) -> tuple[ObjectId, list[Page]]:
+    def _read_parent_object(self, box: Region) -> ParentObject | None:
         """Whatever is damaged in the parent is written again."""
         parent, page_shape = self.parent, self.layout.page_shape
         if (
@@ -214,9 +216,10 @@ class CheckpointSink:
             or (parent.layout.dtype_code, parent.layout.page_shape) != (self.layout.dtype_code, page_shape)
             or (index := parent.layout.find_box(box)) is None
         ):
-            return b"", []
+            return None
         try:
             object_id = _find_object_id(self.store, parent, index)
-            return object_id, read_header(self.store, object_id, get_region_shape(box), page_shape)
+            header = read_header(self.store, object_id, get_region_shape(box), page_shape)
         except OSError:
-            return b"", []
+            return None
+        return ParentObject(self.store, object_id, header)

@@ -23,7 +23,8 @@ from reorder.files.checkpoints.arrays import ArrayEntry
 from reorder.primitives.block_store import TEMPORARY_SUFFIX, BlockStore
 
 FORMAT_NAME = "reorder-checkpoint"
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Version 1 has no deltas, and is otherwise equal."""
 HOLD_PREFIX = "holds"
 RESERVE_KEY = "reserve"
 RESERVE_BYTES = 256 << 10
@@ -92,9 +93,10 @@ def read_manifest(store: BlockStore, number: int) -> Manifest:
         version, is_intact = header["format_version"], header["xxh3_128"] == xxh3_128_hexdigest(body)
     except (ValueError, TypeError, KeyError):
         version, is_intact = FORMAT_VERSION, False
-    if version != FORMAT_VERSION:
+    if version not in range(1, FORMAT_VERSION + 1):
         raise ValueError(
-            f"{url} has format_version={version!r}, and this release reads {FORMAT_VERSION}; upgrade reorder"
+            f"{url} has format_version={version!r}, and this release reads 1 to {FORMAT_VERSION}; "
+            "upgrade reorder"
         )
     if not is_intact or (manifest := msgspec.convert(json.loads(body), Manifest)).number != number:
         raise CorruptSourceError(

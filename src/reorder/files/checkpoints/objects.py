@@ -1,6 +1,7 @@
 """The object of one box of an array: a header, and the compressed pages that no earlier object supplies.
 
-An object's id ends with the hash of its header, and the header has the hashes of all pages.
+An object's id ends with the hash of its header, and the header has the hashes of all pages. A page of which
+little has changed is stored as a delta: the entry of an earlier whole page, and the XOR of their values.
 """
 
 import re
@@ -37,10 +38,15 @@ MAX_REMOTE_GAP_BYTES = 1 << 20
 """Unneeded bytes between two pages that cost less than another request."""
 MAX_VERIFIED_BYTES = 8 << 20
 """Bounds the buffers of verify_frames."""
+MAX_DELTA_FRACTION = 0.5
+"""Of the frame of the whole page. Reading a delta also takes its base."""
+DELTA_SAMPLE_COUNT = 4
+"""If none of this many changed pages of a box gives a delta, the old values of the others are not read."""
 
 _GENERATION_BYTES = 8
 _OWN_OBJECT = bytes(OBJECT_ID_BYTES)
 _PAGE_ENTRY = struct.Struct("<16s32sQIIQ")
+_DELTA_FLAG = 1 << 31
 
 
 class Page(NamedTuple):
@@ -51,10 +57,18 @@ class Page(NamedTuple):
     object_id: ObjectId
     offset: int
     length: int
-    object_page_count: int
-    """The number of pages that object_id stores."""
+    count_and_flag: int
     checksum: int
     """Of the compressed bytes. Blosc must not receive damaged input."""
+
+    @property
+    def object_page_count(self) -> int:
+        """The number of pages that object_id stores."""
+        return self.count_and_flag & ~_DELTA_FLAG
+
+    @property
+    def is_delta(self) -> bool:
+        return bool(self.count_and_flag & _DELTA_FLAG)
 
 
 class EncodedObject(NamedTuple):
@@ -62,7 +76,7 @@ class EncodedObject(NamedTuple):
     buffers: list[bytes]
     """Empty if the object exists."""
     reused_pages: set[Page]
-    """Those that are already in the store."""
+    """Those that are already in the store, including the bases of deltas."""
 
 
 def make_write_id(generation: int) -> bytes:
@@ -152,21 +166,52 @@ def _read_frames(store: BlockStore, pages: Collection[Page]) -> Iterator[tuple[P
             yield page, compressed
 
 
-def _read_pages(store: BlockStore, pages: Collection[Page]) -> Iterator[tuple[Page, bytes]]:
+def _get_base(frame: memoryview) -> Page:
+    return Page(*_PAGE_ENTRY.unpack_from(frame))
+
+
+def _xor_bytes(first: bytes | memoryview, second: bytes | memoryview) -> memoryview:
+    return (np.frombuffer(first, np.uint8) ^ np.frombuffer(second, np.uint8)).data
+
+
+def _read_pages(store: BlockStore, pages: Collection[Page]) -> Iterator[tuple[Page, bytes | memoryview]]:
     """Yield each of pages with its verified values."""
-    for page, compressed in _read_frames(store, pages):
-        if xxh3_128_digest(data := blosc.decompress(compressed)) != page.content_hash:
+
+    def verify_values(page: Page, data: bytes | memoryview) -> tuple[Page, bytes | memoryview]:
+        if xxh3_128_digest(data) != page.content_hash:
             raise _make_damage_error(store, page.object_id, f"the page at offset={page.offset}")
-        yield page, data
+        return page, data
+
+    deltas: dict[Page, list[tuple[Page, memoryview]]] = {}
+    for page, frame in _read_frames(store, pages):
+        if page.is_delta:
+            deltas.setdefault(_get_base(frame), []).append((page, frame[_PAGE_ENTRY.size :]))
+        else:
+            yield verify_values(page, blosc.decompress(frame))
+    for base, data in _read_pages(store, deltas) if deltas else ():
+        for page, frame in deltas[base]:
+            yield verify_values(page, _xor_bytes(data, blosc.decompress(frame)))
 
 
-def verify_frames(store: BlockStore, pages: Collection[Page]) -> None:
-    """Compare the checksums of pages, without decompressing them."""
+def _iterate_batches(pages: Collection[Page]) -> Iterator[list[Page]]:
     ordered = sorted(pages, key=lambda page: (page.object_id, page.offset))
     batch_size = max(1, MAX_VERIFIED_BYTES // max([page.length for page in pages], default=1))
-    for start in range(0, len(ordered), batch_size):
-        for _ in _read_frames(store, ordered[start : start + batch_size]):
+    return (ordered[start : start + batch_size] for start in range(0, len(ordered), batch_size))
+
+
+def _read_bases(store: BlockStore, pages: Iterable[Page]) -> dict[Page, Page]:
+    """Return the base of each delta among pages."""
+    batches = _iterate_batches({page for page in pages if page.is_delta})
+    return {page: _get_base(frame) for batch in batches for page, frame in _read_frames(store, batch)}
+
+
+def verify_frames(store: BlockStore, pages: Collection[Page]) -> set[ObjectId]:
+    """Compare the checksums of pages and their bases, without decompressing them. Return their objects."""
+    whole_pages = {page for page in pages if not page.is_delta}.union(_read_bases(store, pages).values())
+    for batch in _iterate_batches(whole_pages):
+        for _ in _read_frames(store, batch):
             pass
+    return {page.object_id for page in (*pages, *whole_pages)}
 
 
 def verify_pages(store: BlockStore, header: Sequence[Page]) -> None:
@@ -196,56 +241,109 @@ def read_box(
             out[outer_key] = np.ndarray(lengths, out.dtype, data)[get_selection_slices(selection)]
 
 
-def _select_reused_pages(hashes: Collection[bytes], old_pages: Sequence[Page]) -> dict[bytes, Page]:
-    candidates = {page.content_hash: page for page in old_pages if page.content_hash in hashes}
-    counts = Counter(page.object_id for page in candidates.values())
-    counts = Counter(dict(counts.most_common(MAX_REUSED_OBJECTS)))
-    return {
-        content_hash: page
-        for content_hash, page in candidates.items()
-        if counts[page.object_id] >= MIN_REUSED_FRACTION * page.object_page_count
-    }
+def _select_reused_hashes(needed_pages: dict[bytes, tuple[Page, ...]]) -> set[bytes]:
+    """needed_pages has, by the hash of a page, the earlier ones from which it could be read."""
+    while True:
+        pages = {page for items in needed_pages.values() for page in items}
+        counts = dict(Counter(page.object_id for page in pages).most_common(MAX_REUSED_OBJECTS))
+        refused_pages = {
+            page
+            for page in pages
+            if counts.get(page.object_id, 0) < MIN_REUSED_FRACTION * page.object_page_count
+        }
+        if not refused_pages:
+            return set(needed_pages)
+        needed_pages = {key: items for key, items in needed_pages.items() if refused_pages.isdisjoint(items)}
 
 
 def _view_bytes(values: NDArray[Any]) -> memoryview:
     return np.ascontiguousarray(values).reshape(-1).view(np.uint8).data
 
 
+def _compress_page(data: memoryview, itemsize: int, is_delta: bool = False) -> bytes:
+    """LZ4 spends 3 bytes on each run of zeros, which in the delta of a few columns is short."""
+    codec, level = (b"zstd", 1) if is_delta else (b"lz4", 5)
+    compressed: bytes = blosc.compress(data, codec, level, blosc.SHUFFLE, 0, min(itemsize, 8))
+    return compressed
+
+
+class _Change(NamedTuple):
+    content_hash: bytes
+    values: NDArray[Any]
+    base: Page
+    max_length: float
+
+
+def _encode_deltas(store: BlockStore, changes: list[_Change]) -> dict[bytes, tuple[Page, bytes]]:
+    """Return the base and the frame of each small delta, by the hash of its page."""
+    deltas = {}
+    step = max(1, len(changes) // DELTA_SAMPLE_COUNT)
+    for is_sample in (True, False):
+        by_base: dict[Page, list[_Change]] = {}
+        for index, change in enumerate(changes):
+            if (index % step == step // 2) == is_sample:
+                by_base.setdefault(change.base, []).append(change)
+        for batch in _iterate_batches(by_base):
+            for base, old_data in _read_pages(store, batch):
+                for content_hash, values, _, max_length in by_base[base]:
+                    difference = _xor_bytes(old_data, _view_bytes(values))
+                    frame = _PAGE_ENTRY.pack(*base) + _compress_page(
+                        difference, values.itemsize, is_delta=True
+                    )
+                    if len(frame) <= max_length:
+                        deltas[content_hash] = (base, frame)
+        if not deltas:
+            break
+    return deltas
+
+
+class ParentObject(NamedTuple):
+    """The object of the same box in the latest checkpoint, with the same dtype and shape of pages."""
+
+    store: BlockStore
+    object_id: ObjectId
+    pages: Sequence[Page]
+
+
 def encode_box(
-    write_id: bytes,
-    values: NDArray[Any],
-    page_shape: tuple[int, ...],
-    old_id: ObjectId = _OWN_OBJECT,
-    old_pages: Sequence[Page] = (),
+    write_id: bytes, values: NDArray[Any], page_shape: tuple[int, ...], parent: ParentObject | None = None
 ) -> EncodedObject:
-    """Return the object of values. old_pages is the header of old_id, which has the same shapes."""
-    keys = [
-        cell.outer_key for cell in iterate_cells(make_selection(make_full_region(values.shape)), page_shape)
-    ]
-    old_hashes, hashes = {page.content_hash for page in old_pages}, list[bytes]()
-    new_pages: dict[bytes, bytes] = {}
-
-    def compress_page(data: memoryview) -> bytes:
-        compressed: bytes = blosc.compress(data, b"lz4", 5, blosc.SHUFFLE, 0, min(values.itemsize, 8))
-        return compressed
-
-    for key in keys:  # A page is compressed while it is in the processor's cache.
-        hashes.append(content_hash := xxh3_128_digest(data := _view_bytes(values[key])))
-        if content_hash not in old_hashes and content_hash not in new_pages:
-            new_pages[content_hash] = compress_page(data)
-    if hashes == [page.content_hash for page in old_pages]:
-        return EncodedObject(old_id, [], set(old_pages))
-    pages = _select_reused_pages(set(hashes), old_pages)
-    reused_pages = set(pages.values())
-    for key, content_hash in zip(keys, hashes, strict=True):
-        if content_hash not in pages and content_hash not in new_pages:
-            new_pages[content_hash] = compress_page(_view_bytes(values[key]))
+    """Return the object of values. This raises OSError if it reads a damaged page of parent."""
+    cells = iterate_cells(make_selection(make_full_region(values.shape)), page_shape)
+    views = [values[cell.outer_key] for cell in cells]
+    old_pages = {page.content_hash: page for page in parent.pages} if parent else {}
+    hashes, frames, delta_hashes = list[bytes](), dict[bytes, bytes](), set[bytes]()
+    for view in views:  # A page is compressed while it is in the processor's cache.
+        hashes.append(content_hash := xxh3_128_digest(data := _view_bytes(view)))
+        if content_hash not in old_pages and content_hash not in frames:
+            frames[content_hash] = _compress_page(data, values.itemsize)
+    pages, reused_pages = dict[bytes, Page](), set[Page]()
+    if parent is not None:
+        if hashes == [page.content_hash for page in parent.pages]:
+            return EncodedObject(parent.object_id, [], set(parent.pages))
+        bases = _read_bases(parent.store, parent.pages)
+        changes = {
+            key: _Change(key, view, bases.get(page, page), MAX_DELTA_FRACTION * len(frames[key]))
+            for key, view, page in zip(hashes, views, parent.pages, strict=True)
+            if key in frames
+        }
+        deltas = _encode_deltas(parent.store, list(changes.values()))
+        needed_pages: dict[bytes, tuple[Page, ...]] = {key: (base,) for key, (base, _) in deltas.items()}
+        needed_pages |= {key: (page, bases.get(page, page)) for key in hashes if (page := old_pages.get(key))}
+        for key in _select_reused_hashes(needed_pages):
+            reused_pages.update(needed_pages[key])
+            if key in deltas:
+                frames[key] = deltas[key][1]
+                delta_hashes.add(key)
+            else:
+                pages[key] = old_pages[key]
+        for key, view in zip(hashes, views, strict=True):
+            if key not in pages and key not in frames:
+                frames[key] = _compress_page(_view_bytes(view), values.itemsize)
     offset = len(hashes) * _PAGE_ENTRY.size
-    for content_hash, compressed in new_pages.items():
-        checksum = xxh3_64_intdigest(compressed)
-        pages[content_hash] = Page(
-            content_hash, _OWN_OBJECT, offset, len(compressed), len(new_pages), checksum
-        )
-        offset += len(compressed)
-    header = b"".join([_PAGE_ENTRY.pack(*pages[content_hash]) for content_hash in hashes])
-    return EncodedObject(write_id + xxh3_128_digest(header), [header, *new_pages.values()], reused_pages)
+    for key, frame in frames.items():
+        count_and_flag = len(frames) | _DELTA_FLAG * (key in delta_hashes)
+        pages[key] = Page(key, _OWN_OBJECT, offset, len(frame), count_and_flag, xxh3_64_intdigest(frame))
+        offset += len(frame)
+    header = b"".join([_PAGE_ENTRY.pack(*pages[key]) for key in hashes])
+    return EncodedObject(write_id + xxh3_128_digest(header), [header, *frames.values()], reused_pages)
