@@ -27,6 +27,10 @@ class CompactReader(PartReader):
         self._copies: dict[BlockKey, NDArray[Any]] = {}
         """The most recent, one per operand."""
 
+    def copy_for_stage(self, stage: Stage) -> "CompactReader":
+        """Return the reader of the same block of stage, whose inputs are among those of this task."""
+        return CompactReader(self._parts, stage, self._block)
+
     def _find_box(self, version: Version, region: Region) -> tuple[BlockKey, Region]:
         if self._boxes is None:
             self._boxes = group_reads(self._stage.get_block_reads(self._block))

@@ -65,6 +65,7 @@ from reorder.primitives.phase_timers import copy_timer, enable_phase_timers, imp
 from reorder.primitives.pins import pin_registry
 from reorder.primitives.private_tiles import copy_on_write
 from reorder.primitives.recomputation import UNREPEATABLE_ADVICE, RestartRequired, call_runner, make_refusal
+from reorder.primitives.sibling_stages import output_separator
 from reorder.primitives.source_io import open_file_cache, read_counter
 from reorder.primitives.stage import Environment, Stage, make_decoder
 from reorder.protocol.grid import Region, get_region_shape
@@ -342,6 +343,7 @@ def run_executor(config: ExecutorConfig) -> None:
     mapper = LocationMapper(config.arenas)
     copy_on_write.map_private = mapper.map_private
     monitor = UserTaskMonitor(capture, is_confined)
+    output_separator.separate_output = capture.separate_output
     runner = TaskRunner(mapper, capture, progress, monitor, prepare_confinement() if is_confined else None)
     decode_request = msgpack.Decoder(TaskRequest).decode
     open_file_cache.is_enabled = True

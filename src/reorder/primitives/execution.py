@@ -153,7 +153,7 @@ class RegionReader:
     def __init__(self, expression: Expression, region: Region, reader: Reader) -> None:
         self.region = region
         self._expression = expression
-        self._reader = reader
+        self.reader = reader
         self.is_piecewise = is_piecewise(expression)
         self._values: NDArray[Any] | None = None
 
@@ -167,7 +167,7 @@ class RegionReader:
 
     def narrow_region(self, region: Region) -> "RegionReader":
         """Return a reader of a part of self.region, which never evaluates more than that part."""
-        reader = RegionReader(self._expression, region, self._reader)
+        reader = RegionReader(self._expression, region, self.reader)
         reader.is_piecewise &= not has_source(self._expression)
         return reader
 
@@ -176,7 +176,7 @@ class RegionReader:
 
     def evaluate_piece(self, piece: Region) -> NDArray[Any]:
         """Like read, but never evaluate more than piece. For a file, piece should consist of whole chunks."""
-        return evaluate_region(self._expression, piece, self._reader)
+        return evaluate_region(self._expression, piece, self.reader)
 
 
 def map_progress(descriptor: int) -> memoryview:

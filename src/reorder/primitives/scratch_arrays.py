@@ -7,6 +7,7 @@ values, so no late task can change a value. See journal/decisions/scratch.md.
 import errno
 import time
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from itertools import islice
 from typing import Any, NamedTuple
 
@@ -31,10 +32,12 @@ from reorder.primitives.scratch_pages import (
 )
 from reorder.protocol.grid import (
     Region,
+    contains_region,
     get_cell_region,
     get_chunk_counts,
     get_region_shape,
     get_region_slices,
+    get_relative_slices,
     ravel_index,
     replace_range,
 )
@@ -50,6 +53,9 @@ MAX_CACHED_WINDOWS = 256
 
 _table_windows: dict[tuple[str, str, int], bytearray] = {}
 """Parts of the tables that this process has read, by the URL of the store, the key and the first page."""
+
+_held_regions: dict[str, tuple[Region, NDArray[Any]]] = {}
+"""By prefix. See ScratchArray.hold_region."""
 
 
 def _view_bytes(values: NDArray[Any]) -> memoryview:
@@ -138,8 +144,21 @@ class ScratchArray:
         stored = self[get_region_slices(get_cell_region(self.layout.objects, object_index))]
         return _view_bytes(stored) == _view_bytes(np.ascontiguousarray(values))
 
+    @contextmanager
+    def hold_region(self, region: Region) -> Iterator[None]:
+        """Read region once, and serve the reads inside it from memory."""
+        values = self[get_region_slices(region)]
+        values.flags.writeable = False
+        _held_regions[self.prefix] = region, values
+        try:
+            yield
+        finally:
+            del _held_regions[self.prefix]
+
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         region = tuple([(item.start, item.stop) for item in slices])
+        if (held := _held_regions.get(self.prefix)) and held[0] == region:
+            return held[1]
         self.read_into(region, out := np.empty(get_region_shape(region), decode_dtype(self.dtype_code)))
         return out
 
@@ -150,6 +169,10 @@ class ScratchArray:
         return out
 
     def read_into(self, region: Region, out: NDArray[Any], rows: NDArray[np.int64] | None = None) -> None:
+        if (held := _held_regions.get(self.prefix)) and contains_region(held[0], region):
+            first, *others = get_relative_slices(region, held[0])
+            out[...] = held[1][(first if rows is None else rows - held[0][0][0], *others)]
+            return
         try:
             self._read_region(region, out, rows)
         except ScratchError:

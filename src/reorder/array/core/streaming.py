@@ -29,7 +29,8 @@ from reorder.primitives.expressions import (
 )
 from reorder.primitives.planning import ClusterShape, plan_loop, plan_tile_loop
 from reorder.primitives.shared_reads import SharedReads, get_loop_box
-from reorder.primitives.stage import Loop, Operand
+from reorder.primitives.sibling_stages import find_scanned_source
+from reorder.primitives.stage import Loop, Operand, make_identity_axes
 from reorder.primitives.tiling import count_tiles, get_tile_elements, subdivide_tiles
 from reorder.protocol.grid import (
     Chunks,
@@ -53,6 +54,9 @@ MAX_PIECE_TILES = 64
 
 MAX_STATE_FRACTION = 0.01
 """Of the input. Up to this size, a reduction may store several partial states per executor."""
+
+MAX_SCAN_STATE_FRACTION = 0.03
+"""The same for an array in scratch, whose blocks several reductions can then share."""
 
 MAX_STATE_CAPACITY = 0.85
 """Of the cluster's storage. The remainder is for the states of the merge levels."""
@@ -165,6 +169,8 @@ def plan_streaming_loop(
         buffered = _plan_buffered_loop(launch, loop, reduced_axes, shared.count_bytes(get_loop_box(loop)))
         if shared.required_keys or _can_hold_states(launch, buffered, reduced_axes, state_bytes):
             return buffered
+    elif scan_loop := _plan_scan_loop(launch, tiles, operands, reduced_axes, state_bytes):
+        return scan_loop
     if loop.placement.block_count <= cluster.executor_count:
         return _rotate_by_source(cluster, loop, operands)
     kept_tiles = tuple(((1, 1),) if axis in reduced_axes else chunks for axis, chunks in enumerate(tiles))
@@ -190,6 +196,30 @@ def plan_streaming_loop(
         if _count_stored_bytes(candidate, operands) <= read_limit:
             return candidate
         split_count *= 2
+
+
+def _plan_scan_loop(
+    launch: Launch, tiles: Grid, operands: Sequence[Operand], reduced_axes: Collection[int], state_bytes: int
+) -> Loop | None:
+    """Return the blocks that every reduction of one array in scratch has, if they leave few states.
+
+    Such reductions can share a pass. The order of their sums does not depend on whether they do.
+    """
+    source = find_scanned_source(operand.expression for operand in operands)
+    if source is None or get_chunk_counts(chunks := get_read_grid(source)) != get_chunk_counts(tiles):
+        return None
+    operand = Operand(source, make_identity_axes(len(chunks)))
+    source_loop = plan_loop(chunks, [operand], False, launch.session.cluster_shape, 0)
+    loop, shape = Loop(tiles, source_loop.blocks, source_loop.placement), get_grid_shape(tiles)
+    split_count, lane_length = (
+        prod(values[axis] for axis in reduced_axes) for values in (get_chunk_counts(loop.blocks), shape)
+    )
+    if split_count > 1 and (
+        split_count * state_bytes > MAX_SCAN_STATE_FRACTION * lane_length * source.dtype.itemsize
+        or not _can_hold_states(launch, loop, reduced_axes, 4 * state_bytes)
+    ):
+        return None
+    return None if SharedReads(loop, operands, is_streaming=True).nodes else loop
 
 
 def _can_keep_cached_blocks(

@@ -4,12 +4,14 @@ The later launches are known because deferred mode has held the earlier ones bac
 predicted them. The pass is a launch of its own, which precedes them all and which the program cannot see. If
 it succeeds, each launch adopts its digests or results. If it fails or stalls, it is withdrawn, and they run
 one by one as if it had not existed. Every error therefore comes from an ordinary launch.
+Consecutive reductions of one array in scratch share such a pass too, which sibling_plan.py plans.
 See journal/decisions/recomputed-results.md.
 """
 
 from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager, nullcontext
+from itertools import accumulate, zip_longest
 from typing import Any, NamedTuple, Protocol
 from weakref import ref
 
@@ -33,6 +35,7 @@ from reorder.driver.frontend.forwarding_plan import (
 )
 from reorder.driver.frontend.registers import FORWARDED_PREFIX
 from reorder.driver.frontend.result_cache import ResultCache
+from reorder.driver.frontend.sibling_plan import SiblingFilter, SiblingPass, find_scan, plan_sibling_pass
 from reorder.driver.frontend.submission import LaunchQueue
 from reorder.driver.frontend.waiting import Waiter
 from reorder.driver.launch import Launch, LaunchProperties, LaunchSink, Origin, Register, Value
@@ -41,6 +44,7 @@ from reorder.primitives.recomputation import RECORDED_CHANNEL, FirstRun, get_rec
 from reorder.primitives.stage import Stage, count_peak_bytes, encode_inline, make_decoder
 from reorder.protocol.identifiers import VersionSerial
 from reorder.protocol.messages import FIRST_TASK_KEY, STREAM_CHANNELS, TaskOutput
+from reorder.protocol.version import Version
 
 MAX_PRODUCERS = 16
 MAX_PAYLOAD_BYTES = 4 << 20
@@ -108,6 +112,8 @@ class Forwarder:
         """The retry of one of these runs alone, so that it adopts the tiles that had finished."""
         self._lookahead_registers: list[list[ref[Register]]] = []
         """In the fork: the results of each producer so far."""
+        self._sibling_filter: SiblingFilter | None = None
+        """In the fork that looks for the siblings of a reduction."""
         self.exported_origin: Origin | None = None
         """Of a producer whose values belong in scratch, unless only later producers read them."""
         self.forwarded_count = 0
@@ -130,9 +136,10 @@ class Forwarder:
     ) -> bool:
         """Return whether the fallible launch has been dealt with. Otherwise it is unchanged."""
         queue, is_producer = self._session.queue, any(stage.digested for stage in launch.stages)
-        if not (is_producer or self._predicted or self.awaits_consumer):
+        is_scan = not is_deferred and queue.runahead is not None and find_scan(launch.stages) is not None
+        if not (is_producer or is_scan or self._predicted or self._sibling_filter or self.awaits_consumer):
             return False
-        if queue.is_predicting and not self._lookahead_registers:
+        if queue.is_predicting and not (self._lookahead_registers or self._sibling_filter):
             queue.stop_runahead("sync point")
         nbytes = sum(map(len, set(record.large_payloads))) + sum(
             item.nbytes for item in launch.uploads.values()
@@ -142,6 +149,9 @@ class Forwarder:
             record.properties.has_side_effects or caller.has_error_handler
         ):
             plan = make_launch_plan(launch, [item.environment for item in record.stages])
+        if self._sibling_filter:
+            self._send_sibling(launch, plan if is_scan and not record.properties.stages_files else None)
+            return True
         if self._lookahead_registers:
             self._continue_lookahead(launch, None if record.properties.stages_files else plan)
             return True
@@ -155,7 +165,12 @@ class Forwarder:
         else:
             if is_producer and plan and not self._predicted and self._look_ahead(launch, plan, caller):
                 return True
+            may_share = is_scan and not (self._predicted or record.properties.stages_files)
+            if may_share and plan and self._share_scan(launch, plan, caller):
+                return True
             result = self._predicted.popleft()[1] if self._predicted else None
+            if result and any(register.value is None for register in result.registers.values()):
+                result = None  # A ClusterError has rolled the pass back.
         if result is not None:
             self._adopt_result(launch, record, result)
         elif is_producer and launch.origin is self.exported_origin:
@@ -241,7 +256,56 @@ class Forwarder:
             queue.stop_runahead("sync point")
         queue.add_safe_launch(launch.origin, launch.writes, LogRecord(launch.origin, (), ()))
 
+    # Siblings
+
+    def _share_scan(self, launch: Launch, plan: LaunchPlan, caller: CallerState) -> bool:
+        """Predict the siblings of launch, and run their pass. Return True in the fork."""
+        session, queue = self._session, self._session.queue
+        assert queue.runahead is not None
+        queue.flush_batch()
+        live = self._find_live_versions()
+        messages = queue.runahead.look_ahead()
+        if queue.is_predicting:
+            self._sibling_filter = SiblingFilter(plan, live)
+            self._send_sibling(launch, plan)
+            return True
+        plans = [plan, *map(_decode_plan, messages[1:])]
+        sizes = accumulate(count_peak_bytes(item.stages) for item in plans)
+        plans = plans[: sum(2 * nbytes <= session.get_free_bytes() for nbytes in sizes)]
+        if len(plans) < 2:
+            return False
+        copies = ForwardingPlanner(plans, [], live, session.allocate_temporary_serial).copy_plans()
+        shared = plan_sibling_pass(copies)
+        results = self._run_sibling_pass(launch.origin, shared, caller) if shared else []
+        # After a failure each runs by itself, and predicts nothing.
+        self._predicted = deque(zip_longest([item.compute_key() for item in plans[: len(copies)]], results))
+        return False
+
+    def _send_sibling(self, launch: Launch, plan: LaunchPlan | None) -> None:
+        """In the fork: send plan, or end at the first fallible launch that is no sibling."""
+        queue = self._session.queue
+        assert queue.runahead is not None and self._sibling_filter is not None
+        if plan is None or not self._sibling_filter.accept_plan(plan):
+            queue.stop_runahead("sync point")
+        queue.runahead.send_message(encode_inline(plan))
+        queue.add_safe_launch(launch.origin, launch.writes, LogRecord(launch.origin, (), ()))
+
+    def _run_sibling_pass(self, origin: Origin, shared: SiblingPass, caller: CallerState) -> list[_Result]:
+        """Return the result of each sibling, or nothing if the pass has failed."""
+        launch, registers = self._describe_pass(origin, shared.forwarded, False)
+        record = make_log_record(launch, caller)
+        for item, environment in zip(record.stages, shared.forwarded.consumer.environments, strict=True):
+            item.environment, item.warning_state = environment, None
+        if not (outputs := self._run_unseen_launch(launch, record, False)):
+            return []
+        self.forwarded_count += shared.sibling_count - 1
+        return [_Result(None, registers, records) for records in shared.split_outputs(outputs)]
+
     # The pass
+
+    def _find_live_versions(self) -> set[Version]:
+        registers = self._session.queue.registers.get_registers()
+        return {version for item in registers for version in item.get_value().versions}
 
     def _run_pass(
         self,
@@ -266,11 +330,7 @@ class Forwarder:
             for record in item.stages
             for output in record.stage.outputs
         }
-        live = {
-            version
-            for item in session.queue.registers.get_registers()
-            for version in item.get_value().versions
-        }
+        live = self._find_live_versions()
         live.update(version for plan in plans[:1] for item in plan.results for version in get_versions(item))
         live -= pending | {output.version for stage in plans[0].stages for output in stage.outputs}
         planner = ForwardingPlanner(plans, first_runs, live, session.allocate_temporary_serial)

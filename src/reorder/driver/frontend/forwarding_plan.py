@@ -7,7 +7,7 @@ verifying them, so its own stage need not run. Versions are named by serial, sin
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from hashlib import blake2b
-from itertools import count
+from itertools import count, takewhile
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -135,8 +135,11 @@ class ForwardingPlanner:
         # A predicted source has lost the type by which a remote one is recognized.
         self._sources = {
             leaf.source.data: leaf.source
-            for result in plans[0].results
-            for leaf in iterate_leaves(result)
+            for node in (
+                *plans[0].results,
+                *[item.expression for stage in plans[0].stages for item in stage.operands],
+            )
+            for leaf in iterate_leaves(node)
             if type(leaf) is Source
         }
 
@@ -160,7 +163,10 @@ class ForwardingPlanner:
 
     def plan_export(self) -> ForwardedPass | None:
         """Return the pass that stores the end of the longest chain whose other results are dropped."""
-        dead_indices = self._plans[-1].dead_indices
+        dead_indices, last_index = self._plans[-1].dead_indices, len(self._plans) - 1
+        if self._plans[-1].digest_stage and last_index - 2 in dead_indices:
+            # A loop of x = f(x) drops its last input too. If the program keeps it, it is recomputed.
+            dead_indices = [*dead_indices, last_index - 1]
         chain_length = next(index for index in count() if index not in dead_indices) + 1
         for index in range(min(chain_length, len(self._first_runs)) - 1, 0, -1):
             if len((last := self._plans[index]).results) > 1:
@@ -175,6 +181,11 @@ class ForwardingPlanner:
             if len(covered) == index + 1 and (plan := self._rewrite_plan(consumer, covered, False)):
                 return ForwardedPass(*plan, False, covered)
         return None
+
+    def copy_plans(self) -> list[tuple[LaunchPlan, dict[int, Version]]]:
+        """Return the leading plans whose inputs exist, with new outputs as in ForwardedPass.versions."""
+        copies = (self._rewrite_plan(plan, {}, False) for plan in self._plans)
+        return [copy for copy in takewhile(bool, copies) if copy]
 
     def _find_covered_producers(self, stages: Sequence[Stage]) -> dict[int, int]:
         """Return the producers of which stages appear to evaluate every tile."""
