@@ -1,5 +1,6 @@
 """What the components of a node share during one epoch."""
 
+import logging
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
 
@@ -56,8 +57,9 @@ class EpochContext:
         self.primary_shards = [shard for shard in self.held_shards if view.get_primary_index(shard) == index]
         self._blocks_by_placement: dict[Placement, tuple[list[int], list[int]]] = {}
 
-    def request_epoch(self) -> None:
+    def request_epoch(self, reason: str) -> None:
         """Ask the coordinators for a new epoch, which replays the uncommitted launches and repairs blocks."""
+        logging.getLogger(__name__).warning("Requesting the end of epoch %d: %s", self.epoch, reason)
         self.report_suspect(None)
 
     def get_blocks(self, placement: Placement) -> tuple[list[int], list[int]]:
@@ -89,4 +91,4 @@ class EpochContext:
 
     def discard_corrupt_segment(self, path: str) -> None:
         self.store.discard_segment(path)
-        self.request_epoch()
+        self.request_epoch(f"segment {path} is missing or corrupt")

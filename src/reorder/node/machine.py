@@ -197,7 +197,7 @@ class NodeMachine:
             if any(member.address == peer for member in self.view.members):
                 self.link.report_suspect(self.view.epoch, peer)
             elif peer == self.view.driver:
-                self.link.report_suspect(self.view.epoch, None)
+                self._epoch.context.request_epoch("the link to the client has failed")
 
     def handle_executor_event(self, event: TaskFinished | ExecutorExited) -> None:
         self._perform_actions(self._scheduler.handle_event(event))
@@ -327,7 +327,7 @@ class NodeMachine:
     def _begin_epoch(self, view: View, index: int) -> None:
         report_suspect = partial(self.link.report_suspect, view.epoch)
         context = EpochContext(view, index, self._network, self._bulk, self._store, report_suspect)
-        self._store.set_loss_handler(context.request_epoch)
+        self._store.set_loss_handler(partial(context.request_epoch, "the only copy of a block is corrupt"))
         transfers = TransferEngine(context, self._restored_keys, self._partial_copies)
         self._epoch = _EpochState(context, transfers)
         self._scheduler.begin_epoch(context, transfers.resolver)

@@ -93,6 +93,6 @@ def report_unusable_input(task: Task, result: TaskResult) -> None:
     task.release_buffers()
     task.launch.resolver.release_inputs(task, lease)
     if path is None:
-        context.request_epoch()
+        context.request_epoch(f"task {task.key} could not map the arena of an input")
     elif lease is None:
         context.discard_corrupt_segment(path)

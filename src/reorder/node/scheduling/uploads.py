@@ -83,7 +83,7 @@ class UploadReceiver:
         else:
             # The task stays open, so that its launch cannot complete before the new epoch replays it.
             context.store.release(buffer)
-            context.request_epoch()
+            context.request_epoch(f"an upload failed {attempt_count} times: {error}")
 
     def _finish_task(self, task: UploadTask, buffer: Buffer) -> None:
         task.output_buffers.append(buffer)

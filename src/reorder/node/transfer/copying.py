@@ -156,7 +156,7 @@ class BlockCopier:
             )
             self._fetcher.release_transfer(transfer, copy, is_corrupt)
             if not is_corrupt and not copy.is_cancelled:
-                self._context.request_epoch()
+                self._context.request_epoch(f"the source of block {copy.key} ended during its copy")
         self._store.release(buffer)
 
     def _insert_block(self, copy: BlockCopy, buffer: Buffer) -> None:
