@@ -2,18 +2,23 @@
 
 No register and no cut refers to them, and the front end plans as if they took no storage. An entry that reads
 or fills the cache also has a plan that does neither, so any of them may be freed between two dispatches.
-See journal/decisions/result-cache.md.
+A new epoch keeps them, and their first reader waits for a CacheRepair. See journal/decisions/result-cache.md.
 """
 
+import logging
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
+from reorder.driver.core.cache_repair import CacheRepair
+from reorder.driver.core.cache_repair_plan import RepairPlanner, UnrepairableCacheError
 from reorder.driver.core.limits import Limits
 from reorder.driver.core.versions import VersionTable
 from reorder.driver.core.window import Window
 from reorder.driver.entry import CachedResult, CachePlan, Entry
 from reorder.protocol.messages import TaskProperties
 from reorder.protocol.version import Version
+
+logger = logging.getLogger(__name__)
 
 WORKING_BYTES_FACTOR = 2
 """A byte that a launch allocates reserves this many: for its backup, or for the transfers of a shuffle."""
@@ -25,21 +30,41 @@ class CachedVersions:
         self._statistics = statistics
         self._results: dict[CachedResult, None] = {}
         """From their first dispatch on, least recently used first."""
+        self._unlisted: set[CachedResult] = set()
+        """Those that were filled in an earlier epoch, and may lack blocks."""
+        self._repair: CacheRepair | None = None
+        self._spare_bytes = 0
+        """The free storage that the last dispatch was expected to leave."""
+        self._margin_bytes = 0
+        """Evictions leave this much free, because a node was full in this epoch with less."""
+
+    @property
+    def is_repairing(self) -> bool:
+        return self._repair is not None
+
+    def get_versions(self) -> list[Version]:
+        return [version for result in self._results if result.is_on_nodes for version in result.versions]
 
     def count_bytes(self) -> int:
         """Any thread may call this."""
         return sum([result.nbytes for result in list(self._results) if result.is_on_nodes])
 
-    def prepare_dispatch(self, entry: Entry, window: Window, limits: Limits, stored_bytes: int) -> bool:
-        """Select the plan of entry, and evict results until it fits. Return False if it has to wait."""
+    def prepare_dispatch(
+        self, entry: Entry, window: Window, limits: Limits, stored_bytes: int, is_restoring: bool
+    ) -> bool:
+        """Select the plan of entry, and evict results until it fits. Return False if it has to wait.
+
+        is_restoring means that a restricted replay is in progress.
+        """
+        if self.is_repairing:
+            return False
         if not self._results and entry.cache_plan is None:
             return True
         self._results = {result: None for result in self._results if result.is_on_nodes}
         factor = max(WORKING_BYTES_FACTOR, limits.replica_count)
         max_bytes = limits.replica_count * (limits.capacity_bytes - stored_bytes)
         if plan := entry.cache_plan:
-            # A replay may have to reproduce the digest of the ordinary plan.
-            is_usable = entry.retired_digest is None and not (plan.consumed and entry.dispatch_time)
+            is_usable = not (plan.consumed and entry.dispatch_time)
             is_usable &= all(result.is_on_nodes and result.consumer in (None, plan) for result in plan.reads)
             needed_bytes = factor * plan.load.nbytes + _sum_bytes(plan.results) - plan.saved_bytes
             is_usable &= window.dispatcher.can_replicate  # Otherwise its results could not be observed.
@@ -48,9 +73,16 @@ class CachedVersions:
         if plan := entry.cache_plan:
             if plan.consumed and any(item.cache_plan for item in window.running):
                 return False
+            if unlisted := [result for result in plan.reads if result in self._unlisted]:
+                if not (is_restoring or window.complete or window.running):
+                    planner = RepairPlanner(
+                        window.dispatcher.view, limits.cluster_shape, self._versions.allocate_id
+                    )
+                    self._repair = CacheRepair(entry, unlisted, window.dispatcher, planner)
+                return False
             own, max_bytes = plan.results, max_bytes + plan.saved_bytes
         max_bytes -= factor * (window.dispatched_bytes + entry.load.nbytes)
-        if _sum_bytes({*self._results, *own}) > max_bytes:
+        if _sum_bytes({*self._results, *own}) > max_bytes - self._margin_bytes:
             older = (*window.complete, *window.running)
             kept = {
                 *own,
@@ -58,20 +90,67 @@ class CachedVersions:
             }
             if _sum_bytes(kept) > max(0, max_bytes):
                 return False
-            for result in [result for result in self._results if result not in kept]:
-                if _sum_bytes({*self._results, *own}) > max_bytes:
-                    self._free_result(result)
-                    self._statistics["cache_evictions"] += 1
-            window.dispatcher.send_frees(self._versions.take_freed())
+            self._evict_results(kept, max_bytes - self._margin_bytes, window)
+        self._spare_bytes = max_bytes - _sum_bytes({*self._results, *own})
         for result in own:
             self._results.pop(result, None)
             self._results[result] = None
+            self._unlisted.discard(result)
         for result in plan.consumed if plan else ():
             result.consumer = plan
         return True
 
+    def advance_repair(self, window: Window, limits: Limits, stored_bytes: int) -> None:
+        """Call this before the window collects its reports."""
+        if (repair := self._repair) is None:
+            return
+
+        def reserve_storage(nbytes: int) -> bool:
+            assert repair.entry.cache_plan is not None
+            reads = repair.entry.cache_plan.reads
+            max_bytes = limits.replica_count * (limits.capacity_bytes - stored_bytes) - nbytes
+            if _sum_bytes(reads) > max_bytes:
+                return False
+            self._evict_results(reads, max_bytes, window)
+            return True
+
+        try:
+            if repair.advance(reserve_storage):
+                self._statistics["cache_blocks_repaired"] += repair.block_count
+                self._unlisted.difference_update(repair.results)
+                self._close_repair()
+        except UnrepairableCacheError as error:
+            logger.info("Discarding a cached result that lacks blocks, because %s", error)
+            self._close_repair()
+            for result in repair.results:
+                self._free_result(result)
+
+    def _close_repair(self) -> None:
+        repair, self._repair = self._repair, None
+        if repair is not None:
+            repair.close()
+            for result in repair.results if repair.has_unchecked_blocks else ():
+                self._free_result(result)
+
+    def end_epoch(self, keeps_results: bool) -> None:
+        """No entry may be dispatched."""
+        self._close_repair()
+        if not keeps_results:
+            self.free_results()
+        self._unlisted, self._margin_bytes = set(self._results), 0
+
+    def _evict_results(self, kept: Collection[CachedResult], max_bytes: int, window: Window) -> None:
+        """Free the least recently used results until the others and kept have at most max_bytes."""
+        for result in [result for result in self._results if result.is_on_nodes and result not in kept]:
+            if _sum_bytes({*self._results, *kept}) > max_bytes:
+                self._free_result(result)
+                self._statistics["cache_evictions"] += 1
+        window.dispatcher.send_frees(self._versions.take_freed())
+
     def end_entry(self, entry: Entry, is_retired: bool = False) -> None:
         """Free what remains of the inputs that entry has consumed. It will not run with its plan again."""
+        if self._repair is not None and self._repair.entry is entry:
+            self._close_repair()
         for result in entry.cache_plan.consumed if entry.cache_plan else ():
             if result.consumer is entry.cache_plan:
                 result.is_replaced = is_retired
@@ -100,8 +179,17 @@ class CachedVersions:
         entry.cache_plan = plan
 
     def handle_full_storage(self, window: Window) -> None:
-        """A node is full. Empty the cache, and run the entries again with their ordinary plans."""
+        """A node is full. Run the entries again, without the results that they do not read.
+
+        If there are none, empty the cache, and give the entries their ordinary plans.
+        """
+        self._close_repair()
         window.requeue_entries()
+        self._margin_bytes = max(self._margin_bytes, self._spare_bytes + 1)
+        reads = {result for entry in window.queued if entry.cache_plan for result in entry.cache_plan.reads}
+        if any(result.is_on_nodes and result not in reads for result in self._results):
+            self._evict_results(reads, 0, window)
+            return
         for entry in window.queued:
             if entry.cache_plan is not None:
                 self._select_plan(entry, None)
@@ -119,7 +207,10 @@ class CachedVersions:
             self._free_result(result)
 
     def _free_result(self, result: CachedResult) -> None:
+        if self._repair is not None and result in self._repair.results:
+            self._close_repair()
         self._results.pop(result, None)
+        self._unlisted.discard(result)
         for version in result.versions:
             self._versions.free_version(version)
 

@@ -248,7 +248,13 @@ class DriverCore:
                 self.window, self.committer, self.tables, self.observations, self._reader
             )
             self._replay = ReplayController(
-                self.window, self.committer, self.tables, self.versions, self.observations, self.statistics
+                self.window,
+                self.committer,
+                self.tables,
+                self.versions,
+                self.observations,
+                self.statistics,
+                self.cached_versions.get_versions,
             )
         else:
             return
@@ -285,7 +291,8 @@ class DriverCore:
         self.window.count_departed_tiles([i for i, member in enumerate(old_members) if member not in members])
         self.committer.handle_epoch(self.window.dispatcher)
         self._replay.end_epoch(view, self._now)
-        self.cached_versions.free_results()
+        # On other processors, built-in code would give the missing blocks other bits.
+        self.cached_versions.end_epoch(view.dispatch_level == self.window.dispatcher.view.dispatch_level)
         self.statistics["recoveries"] += 1
 
     def handle_tick(self, now: float) -> None:
@@ -335,6 +342,7 @@ class DriverCore:
         replay.advance(self.limits.window, now)
         if replay.needs_epoch:
             self.link.report_suspect(window.dispatcher.view.epoch, None)
+        self.cached_versions.advance_repair(window, self.limits, self.tables.stored_bytes)
         window.collect_reports(now)
         self.effect_barrier.advance(window.dispatcher)
         if not replay.is_restoring:
@@ -387,7 +395,7 @@ class DriverCore:
 
     def _reserve_storage(self, entry: Entry) -> bool:
         return self.cached_versions.prepare_dispatch(
-            entry, self.window, self.limits, self.tables.stored_bytes
+            entry, self.window, self.limits, self.tables.stored_bytes, self._replay.is_restoring
         )
 
     def _retire_and_commit(self) -> None:

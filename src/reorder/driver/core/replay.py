@@ -2,6 +2,7 @@
 
 import logging
 from collections import Counter
+from collections.abc import Callable
 from math import inf
 
 from reorder.driver.core.commit import Committer
@@ -56,7 +57,9 @@ class ReplayController:
         versions: VersionTable,
         observations: ObservationTracker,
         statistics: Counter[str],
+        get_cached_versions: Callable[[], list[Version]],
     ) -> None:
+        self._get_cached_versions = get_cached_versions
         self._window = window
         self._committer = committer
         self._tables = tables
@@ -124,7 +127,10 @@ class ReplayController:
         passes = self._finished_passes
         self._restricted = RestrictedReplay(
             [*self._committer.backlog.entries, *([passes.log_entry] if passes else [])],
-            [version for entry in self._window.queued for version in entry.get_kept_versions()],
+            [
+                *(version for entry in self._window.queued for version in entry.get_kept_versions()),
+                *self._get_cached_versions(),
+            ],
             PLANNED_BLOCKS_PER_SECOND * self._seconds,
             self._window.dispatcher,
         )
@@ -194,7 +200,7 @@ class ReplayController:
             # A Squash or a Free would also discard the results of slow tasks, which the replay reuses.
             window.reset_entries(entries)
             self._versions.take_freed()
-        window.dispatcher.keep_blocks([])
+        window.dispatcher.keep_blocks(self._get_cached_versions())
         for entry in entries:
             entry.is_replay = True
         self._statistics["replays_full"] += any(entry.records for entry in entries)
