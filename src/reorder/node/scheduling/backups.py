@@ -222,6 +222,7 @@ class BackupScheduler:
             return
         task, self._delay_factor = straggler.task, 1
         self._table.abandon_attempts(task)
+        task.release_buffers()  # A task that only waited has outputs if parts of a shuffle arrived in them.
         task.output_buffers, task.seconds = buffers, answer.seconds
         self._context.tree.statistics["backups_won"] += 1
         self._on_result(task, result)
