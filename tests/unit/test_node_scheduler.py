@@ -11,16 +11,17 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from reorder.node.scheduling import scratch
+from reorder.node.scheduling import costs, scratch
 from reorder.node.scheduling.actions import ExecutorExited, PeerMessage
 from reorder.node.scheduling.launch import StageCost
+from reorder.node.scheduling.link_load import LinkLoad
 from reorder.node.scheduling.outcomes import MAX_ATTEMPTS_ON_ONE_HOST
 from reorder.node.scheduling.subtasks import find_subtask_ranges
 from reorder.primitives.digests import compute_digest
 from reorder.primitives.stage import Descriptor, encode_inline, make_decoder
 from reorder.protocol.grid import get_region_slices
 from reorder.protocol.messages import DefinePayloads, FaultKind, Free, Squash
-from reorder.protocol.stealing import ExecutorCrash, WorkGrant, WorkOffer, WorkResult
+from reorder.protocol.stealing import ExecutorCrash, WorkGrant, WorkOffer, WorkRequest, WorkResult
 from reorder.storage.interface import CACHE_VERSION_ID, StorageFullError
 from tests.unit.scripted_node import ScriptedNode, calls, make_dispatch, make_version
 from tests.unit.storage_harness import MIB, StoreHarness
@@ -457,3 +458,50 @@ def test_new_primary_adopts_the_tiles_of_the_previous_one(
     assert (new.read_block(output), get_printed_text(new, 1)) == (EXPECTED, "0 1 2 3 4 5 6 7 ")
     assert calls == [0, 1, *repeated_tiles, *range(2, 8)]
     assert previous.store.get_metrics()["memory_used_bytes"] == VALUES.nbytes
+
+
+@pytest.fixture
+def owner_of_large_tiles(make_node, monkeypatch):
+    """It has 43 tiles and 8 executors. One tile has taken 1.5 s, and moving one takes 1.25 s."""
+    monkeypatch.setattr(costs, "SECONDS_PER_BYTE", 1.25 / 16)
+    monkeypatch.setattr(costs, "exceeds_transfer_seconds", lambda _, cost: cost.tile_seconds >= 1.25)
+    owner = make_node(executor_count=8)
+    start_launch(owner, 1, owner.add_version(1, np.arange(43), (1,)), 2)
+    owner.pass_time(1.5, *range(8))
+    owner.finish_task(seconds=0)
+    return owner
+
+
+def request_work(owner, request_count):
+    owner.sent.clear()
+    for _ in range(request_count):
+        owner.handle_event(PeerMessage("b", WorkRequest(1)))
+    return [message for message in owner.sent if type(message) is WorkGrant]
+
+
+def test_owner_grants_only_what_its_link_carries_in_one_running_time(owner_of_large_tiles):
+    assert len(request_work(owner_of_large_tiles, 43)) == 2
+    owner_of_large_tiles.handle_event(PeerMessage("b", WorkResult(1, 1)))
+    assert len(request_work(owner_of_large_tiles, 43)) == 1
+
+
+def test_owner_keeps_the_tiles_that_it_finishes_before_a_transfer_would(owner_of_large_tiles):
+    owner = owner_of_large_tiles
+    while len(calls) < 43 - 8 - 2:
+        owner.pass_time(1.5, *[-1] * 8)
+        owner.finish_task(seconds=0)
+    assert request_work(owner, 1) == []
+
+
+def test_fast_block_corrects_the_cost_that_a_slow_one_has_set(owner_of_large_tiles):
+    owner_of_large_tiles.finish_task(seconds=0.5)
+    assert request_work(owner_of_large_tiles, 1) == []
+
+
+def test_link_rate_is_measured_without_the_running_time():
+    link = LinkLoad()
+    for _ in range(20):
+        link.open_grant("grant", 100 * MIB)
+        link.now += 7
+        link.close_grant("grant", running_seconds=3)
+    assert link.estimate_seconds(50 * MIB) == pytest.approx(2, rel=1e-3)

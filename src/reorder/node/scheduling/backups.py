@@ -48,7 +48,7 @@ class _Straggler:
         """The open task that attempt runs, or that waits for attempt because it is DETACHED."""
         self.attempt = attempt
         self.sample = (now, cpu_seconds)
-        self.transfer_seconds = costs.count_moved_bytes(task.stage, task.block) * costs.SECONDS_PER_BYTE
+        self.moved_bytes = costs.count_moved_bytes(task.stage, task.block)
         self.offer_id: RequestId | None = None
         self.backup: tuple[str, RequestId] | None = None
         """The peer and the grant, until its outputs have arrived."""
@@ -135,10 +135,13 @@ class BackupScheduler:
         seconds, start_time = self._now - straggler.attempt.start_time, straggler.attempt.start_time
         if seconds < max(MIN_BACKUP_SECONDS, CHECK_GROWTH_FACTOR * (sample_time - start_time)):
             return
-        straggler.sample = (self._now, cpu_seconds)
+        straggler.sample, straggler.offer_id = (self._now, cpu_seconds), None
+        # Each open offer may become a backup, whose bytes cross the same link.
+        others = [item for item in self.stragglers.values() if item.backup or item.offer_id]
+        moved_bytes = sum(item.moved_bytes for item in {straggler, *others})
         if (
             cpu_seconds - sample_cpu_seconds > MAX_CPU_SHARE * (self._now - sample_time)
-            or seconds < straggler.transfer_seconds
+            or seconds < self._owner.link.estimate_seconds(moved_bytes)
             or (straggler.backup is not None and seconds < REPLACEMENT_FACTOR * straggler.grant_seconds)
         ):
             return

@@ -92,6 +92,14 @@ def record_block_cost(task: BlockTask, result: TaskResult, now: float) -> None:
         task.launch.costs[task.key[1]] = _estimate_cost(task, tile_count, now)
 
 
+def record_fast_block_cost(task: BlockTask) -> None:
+    """Correct the estimate of a stage, which one slow block has set, by a block that needed no keys."""
+    if (cost := task.launch.costs.get(task.key[1])) is not None:
+        task.launch.costs[task.key[1]] = StageCost(
+            task.seconds / task.tile_count, min(cost.setup_seconds, task.seconds / 2)
+        )
+
+
 def record_subtask_cost(subtask: Subtask) -> None:
     setup_seconds = subtask.launch.costs[subtask.key[1]].setup_seconds
     # The first task's setup included imports. A short subtask proves that a later one needs less.

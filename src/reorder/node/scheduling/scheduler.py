@@ -222,7 +222,7 @@ class Scheduler:
 
     def advance(self, now: float) -> list[Action]:
         """Admit the tasks that fit, and issue those that are ready. Call this only during an epoch."""
-        table = self._table
+        table, self._owner.link.now = self._table, now
         while True:
             while table.resolved:
                 self._start_task(table.resolved.popleft())
@@ -463,6 +463,8 @@ class Scheduler:
         if task.is_cancelled:
             self._table.release_cancelled_task(task, result)
         elif type(task) is BlockTask and result.status is _SUCCESS and not task.attempt.has_requested_keys:
+            if task.launch.costs:
+                costs.record_fast_block_cost(task)
             self._table.complete_run(task, result)
         elif result.status in (TaskStatus.CORRUPT_INPUT, TaskStatus.UNAVAILABLE_INPUT):
             # The task stays open, so that its launch cannot complete before the new epoch replays it.

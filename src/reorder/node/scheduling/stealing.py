@@ -16,6 +16,7 @@ from reorder.node.context import EpochContext
 from reorder.node.scheduling import costs
 from reorder.node.scheduling.issue import IssueQueue
 from reorder.node.scheduling.launch import NodeLaunch
+from reorder.node.scheduling.link_load import LinkLoad
 from reorder.node.scheduling.outcomes import has_finished_tiles
 from reorder.node.scheduling.splitting import SplitBlock
 from reorder.node.scheduling.states import (
@@ -91,6 +92,7 @@ class WorkOwner:
         self._grants: dict[RequestId, tuple[GrantedTask, bool]] = {}
         """Each task that runs elsewhere, and WorkGrant.is_requested."""
         self._last_request_id = 0
+        self.link = LinkLoad()
 
     def forget_peer(self, peer: str) -> bool:
         """Make no further offer to peer, unless it sends a request. Return whether it is one of the peers."""
@@ -100,20 +102,17 @@ class WorkOwner:
     def handle_tick(self) -> None:
         for request_id in [key for key, (task, _) in self._grants.items() if task.is_cancelled]:
             del self._grants[request_id]
+            self.link.close_grant(request_id)
         if not self._unoffered_peers or not (tasks := self._find_waiting_blocks()):
             return
-        seconds = sum(
-            (task.tile_count if task not in self._table.splits else self._table.splits[task].pending_count)
-            * task.launch.costs[task.key[1]].tile_seconds
-            for task in tasks
-        )
-        if seconds >= costs.MIN_SPLIT_SECONDS and self._plan_subtask(min(tasks)) is not None:
+        seconds = self._estimate_waiting_seconds(tasks)
+        if seconds >= costs.MIN_SPLIT_SECONDS and self._plan_subtask(tasks) is not None:
             while self._unoffered_peers:
                 self._context.network.send(self._unoffered_peers.popitem()[0], WorkOffer(self._context.epoch))
 
     def handle_request(self, peer: str, squash_count: int) -> None:
         context, tasks = self._context, self._find_waiting_blocks()
-        if not tasks or (subtask := self._open_subtask(min(tasks))) is None:
+        if not tasks or (subtask := self._open_subtask(tasks)) is None:
             self._unoffered_peers[peer] = None
             context.network.send(peer, WorkRefusal(context.epoch))
             return
@@ -124,6 +123,7 @@ class WorkOwner:
         grant = self.make_grant(task, squash_count, len(task.crashed_members) > 1)
         grant.is_requested = is_requested
         self._grants[grant.request_id] = task, is_requested
+        self.link.open_grant(grant.request_id, costs.count_moved_bytes(task.stage, task.block))
         task.set_state(GRANTED)
         self._context.network.send(peer, grant)
 
@@ -144,6 +144,8 @@ class WorkOwner:
         if answer.result is None and peer in self.peers:
             self._unoffered_peers[peer] = None
         task, is_requested = self._grants.pop(answer.request_id, (None, False))
+        if task is None or task.is_cancelled or answer.outputs is None:
+            self.link.close_grant(answer.request_id)
         if task is None or task.is_cancelled:
             if answer.outputs is not None:
                 self._exchange.release_lease(peer, answer.outputs)
@@ -163,6 +165,7 @@ class WorkOwner:
     def _finish_task(
         self, task: GrantedTask, answer: WorkResult, buffers: list[Buffer], is_valid: bool
     ) -> None:
+        self.link.close_grant(answer.request_id, answer.seconds if is_valid else None)
         if task.is_cancelled or not self._context.is_current:
             self._context.release_buffers(buffers)
             return
@@ -186,14 +189,38 @@ class WorkOwner:
             and can_split_block(task.stage, task.tile_count)
         ]
 
-    def _plan_subtask(self, task: BlockTask) -> Subtask | None:
+    def _estimate_waiting_seconds(self, tasks: list[BlockTask]) -> float:
+        return sum(
+            (task.tile_count if task not in self._table.splits else self._table.splits[task].pending_count)
+            * task.launch.costs[task.key[1]].tile_seconds
+            for task in tasks
+        )
+
+    def _plan_subtask(self, tasks: list[BlockTask]) -> Subtask | None:
+        """Return the next subtask of the waiting tasks, if a peer would deliver it before this node could.
+
+        A queue on the link that is longer than one running time adds no throughput. Refusing it bounds the
+        loss if the estimate of the running time is too high.
+        """
+        task = min(tasks)
         cost = task.launch.costs[task.key[1]]
         subtask = (self._table.splits.get(task) or SplitBlock(task)).plan_subtask(cost)
-        return subtask if costs.exceeds_transfer_seconds(subtask, cost) else None
+        seconds = subtask.expected_seconds
+        other_seconds = self._estimate_waiting_seconds(tasks) - seconds
+        # The running tasks are assumed to be half finished.
+        start_delay = seconds / 2 + other_seconds / self._context.member.executor_count
+        is_faster = (
+            costs.exceeds_transfer_seconds(subtask, cost)
+            and self.link.estimate_seconds() <= seconds
+            and self.link.estimate_seconds(costs.count_moved_bytes(subtask.stage, subtask.block))
+            <= start_delay
+        )
+        return subtask if is_faster else None
 
-    def _open_subtask(self, task: BlockTask) -> Subtask | None:
-        if (subtask := self._plan_subtask(task)) is None:
+    def _open_subtask(self, tasks: list[BlockTask]) -> Subtask | None:
+        if (subtask := self._plan_subtask(tasks)) is None:
             return None
+        task = subtask.parent
         try:
             subtask.allocate_outputs()
             split = self._table.split_block(task)
