@@ -1,19 +1,26 @@
 """Bodies bypass aiobotocore, and a request that does not succeed is repeated through it."""
 
+import hashlib
+import io
 import os
+import re
 import threading
 import types
 
 import numpy as np
 import pytest
 import s3fs
+from botocore.auth import S3SigV4Auth
+from botocore.awsrequest import AWSRequest
+from botocore.credentials import Credentials
 from moto.moto_server.werkzeug_app import create_backend_app
 from werkzeug.serving import make_server
 from werkzeug.wrappers import Request, Response
 
-from reorder.files.object_store import range_groups, s3_transfers
+from reorder.files.object_store import fsspec_clients, range_groups, s3_transfers
 from reorder.files.object_store.block_store import open_block_store
-from tests.integration.stores.s3_requests import make_store_client
+from reorder.files.object_store.event_loop import wait_for
+from tests.integration.stores.s3_requests import SECRET, make_store_client
 
 DATA = np.random.default_rng(0).bytes(1 << 20)
 
@@ -21,6 +28,21 @@ DATA = np.random.default_rng(0).bytes(1 << 20)
 @pytest.fixture(autouse=True)
 def client():
     """These tests need no cluster."""
+
+
+def has_valid_signature(request):
+    """moto does not check signatures."""
+    pattern = r".*/\d{8}/(.*)/s3/aws4_request, SignedHeaders=(.*), Signature=(.*)"
+    region, names, signature = re.fullmatch(pattern, request.headers["Authorization"]).groups()
+    headers = {name: request.headers[name] for name in names.split(";")}
+    signed = AWSRequest(request.method, f"http://{request.host}{request.environ['RAW_URI']}", headers)
+    signed.context["timestamp"] = headers["x-amz-date"]
+    signer = S3SigV4Auth(Credentials("dummy", SECRET), "s3", region)
+    return (
+        signature == signer.signature(signer.string_to_sign(signed, signer.canonical_request(signed)), signed)
+        and all(name.lower() in headers for name, _ in request.headers if name.lower().startswith("x-amz-"))
+        and headers["x-amz-content-sha256"] in ("UNSIGNED-PAYLOAD", hashlib.sha256(request.data).hexdigest())
+    )
 
 
 @pytest.fixture
@@ -31,6 +53,9 @@ def service(options, monkeypatch):
     @Request.application
     def handle_request(request):
         service.requests.append(request)
+        request.environ["wsgi.input"] = io.BytesIO(request.get_data())
+        if not has_valid_signature(request):
+            return Response("<Error><Code>SignatureDoesNotMatch</Code></Error>", 403)
         response = Response.from_app(application, request.environ, buffered=True)
         return service.faults.pop(0)(response) if service.faults else response
 
@@ -45,6 +70,10 @@ def service(options, monkeypatch):
 
 def refuse_request(response):
     return Response("<Error><Code>SlowDown</Code></Error>", 503)
+
+
+def report_late_error(response):
+    return Response("  <Error><Code>InternalError</Code></Error>", 200)
 
 
 def truncate_body(response):
@@ -151,3 +180,26 @@ def test_random_ranges(service, url, monkeypatch, is_direct):
     for key, offset, buffer in ranges:
         assert buffer == objects[key][offset : offset + len(buffer)]
     assert len(service.requests) < 70
+
+
+@pytest.mark.parametrize("fault", [None, refuse_request, report_late_error])
+def test_many_uploads_are_confirmed_and_completed_in_threads(service, url, monkeypatch, fault):
+    monkeypatch.setattr(fsspec_clients, "MIN_THREADED_UPLOADS", 2)
+    store_client, uploads, repeated_keys = make_store_client(url, service.options), {}, []
+    fsspec_clients._services_without_upload_listing.add(store_client.store.fs)
+    for key in ("a", "b", "c &d", "aborted"):
+        upload = wait_for(store_client.begin_upload(key))
+        uploads[key] = upload._replace(part_tags=(store_client.upload_part(key, upload, 1, [DATA]),))
+
+    async def complete_upload(key):
+        repeated_keys.append(key)
+        await store_client.complete_upload(key, uploads[key])
+
+    assert wait_for(store_client.confirm_uploads(uploads))
+    wait_for(store_client.abort_upload("aborted", uploads["aborted"]))
+    assert not wait_for(store_client.confirm_uploads(uploads))
+    del uploads["aborted"]
+    service.faults += [fault] if fault else []
+    wait_for(store_client.complete_uploads(uploads, complete_upload))
+    assert len(repeated_keys) == (fault is not None)
+    assert [store_client.download_object(key, None)[0] for key in uploads] == [DATA] * 3

@@ -1,13 +1,16 @@
 """The clients of stores on an fsspec file system."""
 
+import asyncio
 import errno
 import posixpath
 import secrets
-from collections.abc import Collection, Hashable, Mapping, Sequence
+from collections import deque
+from collections.abc import Awaitable, Callable, Collection, Hashable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import datetime
 from email.utils import parsedate_to_datetime
-from functools import lru_cache, partial
+from functools import lru_cache
 from importlib import import_module
 from typing import Any
 from weakref import WeakSet
@@ -22,7 +25,6 @@ from reorder.files.object_store.s3_transfers import (
     S3Transfers,
     TransferError,
     get_transfers,
-    register_handlers,
 )
 from reorder.files.object_store.store_client import (
     ObjectInfo,
@@ -35,6 +37,9 @@ from reorder.files.object_store.tar_members import serialize_tar_reads
 from reorder.primitives.block_store import Buffer, RangeRead
 from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.s3_variables import add_s3_variables
+
+MIN_THREADED_UPLOADS = 64
+"""For fewer requests, starting threads and connections costs about as much as it saves."""
 
 _MAX_S3_DELETE_COUNT = 1000
 _MAX_IMMEDIATE_BODY_BYTES = 32 << 20
@@ -239,7 +244,6 @@ class S3Client(FsspecClient):
         bucket, path, _ = file_system.split_path(self._get_path(key))
         client = await file_system.get_s3(bucket)
         client.meta.events.register("before-sign.s3", _remove_expectation, unique_id="reorder-expectation")
-        register_handlers(client)
         return await file_system._call_s3(method, Bucket=bucket, Key=path, **file_system.req_kw, **options)
 
     async def read_with_version(
@@ -279,32 +283,27 @@ class S3Client(FsspecClient):
         return get_transfers(_widen_connection_pool(self.store.fs))
 
     def download_object(self, key: str, byte_range: ByteRequest | None) -> tuple[bytes | None, str | None]:
-        call, headers = partial(self._call_object, key=key), _get_range_option(byte_range)
         with suppress(TransferError):
-            return self._get_transfers().read_object(call, self._get_path(key), headers)
+            return self._get_transfers().read_object(self._get_path(key), _get_range_option(byte_range))
         return super().download_object(key, byte_range)
 
     def download_ranges(self, ranges: Sequence[RangeRead]) -> bool:
-        call = partial(self._call_object, key=(key := ranges[0][0]))
         with suppress(TransferError):
-            self._get_transfers().read_ranges(call, self._get_path(key), ranges)
+            self._get_transfers().read_ranges(self._get_path(ranges[0][0]), ranges)
             return True
         return False
 
-    def _send_body(self, method: str, key: str, buffers: Sequence[Buffer], **options: Any) -> str | None:
-        """Return the ETag, or None if the request must be repeated through s3fs."""
-        call = partial(self._call_object, key=key)
-        with suppress(TransferError):
-            return self._get_transfers().send_body(call, method, buffers, **options)
-        return None
-
     def upload_object(self, key: str, buffers: Sequence[Buffer]) -> None:
-        if self._send_body("put_object", key, buffers) is None:
-            super().upload_object(key, buffers)
+        with suppress(TransferError):
+            self._get_transfers().send_body("put_object", self._get_path(key), buffers, {}, is_new=False)
+            return
+        super().upload_object(key, buffers)
 
     def upload_new_object(self, key: str, buffers: Sequence[Buffer]) -> bool:
-        tag = self._send_body("put_object", key, buffers, IfNoneMatch="*")
-        return tag is not None or super().upload_new_object(key, buffers)
+        with suppress(TransferError):
+            self._get_transfers().send_body("put_object", self._get_path(key), buffers, {}, is_new=True)
+            return True
+        return super().upload_new_object(key, buffers)
 
     async def read_version(self, key: str) -> str:
         return make_object_info(await self._call_object("head_object", key)).version
@@ -385,10 +384,53 @@ class S3Client(FsspecClient):
         return Upload(response["UploadId"], token)
 
     def upload_part(self, key: str, upload: Upload, number: int, buffers: Sequence[Buffer]) -> str:
-        options = {"UploadId": upload.id, "PartNumber": number}
-        if (tag := self._send_body("upload_part", key, buffers, **options)) is None:
-            tag = wait_for(self._call_object("upload_part", key, Body=b"".join(buffers), **options))["ETag"]
-        return str(tag)
+        path, query = self._get_path(key), {"partNumber": str(number), "uploadId": upload.id}
+        with suppress(TransferError):
+            return self._get_transfers().send_body("upload_part", path, buffers, query, is_new=False)
+        options = {"UploadId": upload.id, "PartNumber": number, "Body": b"".join(buffers)}
+        return str(wait_for(self._call_object("upload_part", key, **options))["ETag"])
+
+    async def _call_for_uploads(
+        self,
+        send_request: Callable[[S3Transfers, str, Upload], None],
+        repeat_request: Callable[[str], Awaitable[object]],
+        uploads: Mapping[str, Upload],
+    ) -> None:
+        """Call send_request in a thread for each of uploads, or else repeat_request with its key."""
+        if len(uploads) < MIN_THREADED_UPLOADS:
+            await run_concurrently(repeat_request, uploads, MAX_CONCURRENT_COPIES)
+            return
+        loop, pool = asyncio.get_running_loop(), ThreadPoolExecutor(MAX_CONCURRENT_COPIES, "reorder-requests")
+        keys, is_stopped = deque(uploads), False
+
+        def send_until_failure() -> str | None:
+            with suppress(IndexError):
+                while not is_stopped:
+                    key = keys.popleft()
+                    try:
+                        send_request(self._get_transfers(), self._get_path(key), uploads[key])
+                    except TransferError:
+                        return key
+            return None
+
+        async def send_requests(_: int) -> None:
+            nonlocal is_stopped
+            try:
+                while (key := await loop.run_in_executor(pool, send_until_failure)) is not None:
+                    await repeat_request(key)
+            except BaseException:
+                is_stopped = True
+                raise
+
+        try:
+            await run_concurrently(send_requests, range(MAX_CONCURRENT_COPIES), MAX_CONCURRENT_COPIES)
+        finally:
+            pool.shutdown(wait=False)
+
+    async def complete_uploads(
+        self, uploads: Mapping[str, Upload], complete_upload: Callable[[str], Awaitable[object]]
+    ) -> None:
+        await self._call_for_uploads(S3Transfers.complete_upload, complete_upload, uploads)
 
     async def confirm_uploads(
         self, uploads: Mapping[str, Upload], other_uploads: dict[str, str] | None = None
@@ -414,10 +456,10 @@ class S3Client(FsspecClient):
                 options.update(KeyMarker=page["NextKeyMarker"], UploadIdMarker=page["NextUploadIdMarker"])
         try:
             with suppress(PermissionError):
-                await run_concurrently(
-                    lambda item: self._call_object("list_parts", item[1], UploadId=item[0]),
-                    unconfirmed.items(),
-                    MAX_CONCURRENT_COPIES,
+                await self._call_for_uploads(
+                    S3Transfers.confirm_upload,
+                    lambda key: self._call_object("list_parts", key, UploadId=uploads[key].id),
+                    {key: uploads[key] for key in unconfirmed.values()},
                 )
                 if len(unconfirmed) == len(uploads):
                     _services_without_upload_listing.add(self.store.fs)

@@ -260,7 +260,12 @@ class _PlanRun:
                 await self._remove_keys(keys)
             await self._remove_keys([key for key in plan.removed if not is_metadata_key(key)])
             for keys in _group_by_rank([*plan.copied, *plan.uploads], unordered=plan.parents):
-                await run_concurrently(self._publish_key, keys, MAX_CONCURRENT_COPIES)
+                uploads = {key: plan.uploads[key] for key in keys if key in plan.uploads}
+                copied = [key for key in keys if key not in uploads]
+                await run_all(
+                    client.complete_uploads(uploads, self._publish_key),
+                    run_concurrently(self._publish_key, copied, MAX_CONCURRENT_COPIES),
+                )
             await run_all(
                 client.write_object(self._lock.decision_key, json.encode(Plan("applied"))),
                 self._remove_verifiable_objects(),

@@ -1,8 +1,7 @@
-"""Moves the bodies of S3 objects on blocking connections, in the calling thread.
+"""Makes the frequent and the large requests to S3 on blocking connections, in the calling thread.
 
-botocore builds and signs each request, so every option and credential of s3fs applies. Only the exchange
-bypasses aiobotocore, which copies a body four times and hashes it twice. After any outcome but plain success
-the caller repeats the request through s3fs, which has the retries, redirects and error messages.
+aiobotocore takes 2 ms per request, copies a body four times and hashes it twice. After any outcome but
+success the caller repeats the request through s3fs, which has the retries, redirects and error messages.
 See journal/decisions/s3-transfers.md.
 """
 
@@ -12,18 +11,27 @@ import ssl
 import threading
 import time
 from base64 import b64encode
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from contextvars import ContextVar
+from functools import partial
+from hashlib import sha256
 from http.client import HTTPConnection, HTTPResponse, HTTPSConnection
 from importlib import import_module
-from types import SimpleNamespace
-from typing import Any, NamedTuple
-from weakref import WeakKeyDictionary
+from typing import Any
+from xml.sax.saxutils import escape
 
 import deflate
 
 from reorder.files.object_store.event_loop import wait_for
+from reorder.files.object_store.s3_signing import (
+    PAYLOAD_HASH_HEADER,
+    TEMPLATE_KEY,
+    RequestTemplate,
+    SignedRequest,
+    create_template,
+    register_handlers,
+)
+from reorder.files.object_store.store_client import Upload
 from reorder.primitives.block_store import Buffer, RangeRead
 
 MIN_BODY_BYTES = 64 << 10
@@ -32,69 +40,27 @@ MAX_BODY_BYTES = 1 << 30
 PAUSE_SECONDS = 5.0
 """After an unexpected outcome, all requests go through s3fs for this long."""
 
-_SIGNATURE_SECONDS = 120.0
-"""S3 accepts a signature for 15 minutes, and botocore refreshes credentials 10 minutes before they expire."""
-_MAX_SIGNED_READS = 2048
 _PIECE_BYTES = 256 << 10
 """Fits in the processor's cache. A socket's timeout applies to each piece."""
 _CRC32_HEADER = "x-amz-checksum-crc32"
 
-ObjectCall = Callable[..., Awaitable[Any]]
-"""Calls a method of aiobotocore, by name, for one object."""
+_XML_NAMESPACE = "http://s3.amazonaws.com/doc/2006-03-01/"
+_MAX_FILE_SYSTEMS = 8
+_TEMPLATE_OPTIONS: dict[str, dict[str, Any]] = {
+    "complete_multipart_upload": {"UploadId": "0", "MultipartUpload": {"Parts": []}},
+    "get_object": {},
+    "list_parts": {"UploadId": "0"},
+    "put_object": {"Body": b"", "ChecksumCRC32": "0"},
+    "upload_part": {"Body": b"", "ChecksumCRC32": "0", "UploadId": "0", "PartNumber": 1},
+}
+"""By the method of botocore. Each request replaces the values."""
 
-_is_signing_only: ContextVar[bool] = ContextVar("reorder_signing_only", default=False)
-_transfers: WeakKeyDictionary[Any, "S3Transfers | None"] = WeakKeyDictionary()
+_transfers: dict[Any, "S3Transfers | None"] = {}
 _transfers_lock = threading.Lock()
 
 
 class TransferError(Exception):
     """The request must be repeated through s3fs. An upload may have taken effect."""
-
-
-class _SignedRequest(NamedTuple):
-    url: str
-    headers: dict[str, str]
-    time: float
-
-
-class _InterceptedRequest(BaseException):
-    """Passes through the retry loops of botocore and s3fs."""
-
-
-def _omit_payload_hash(request: Any, **_: Any) -> None:
-    """The signature covers the body's CRC-32 instead, as it does by default with TLS."""
-    if _is_signing_only.get() and request.method == "PUT":
-        request.context["client_config"] = SimpleNamespace(s3={"payload_signing_enabled": False})
-
-
-def _intercept_request(request: Any, **_: Any) -> None:
-    if _is_signing_only.get():
-        headers = {
-            name: value.decode() if isinstance(value, bytes) else value
-            for name, value in request.headers.items()
-            if name.lower() not in ("content-length", "expect")
-        }
-        raise _InterceptedRequest(_SignedRequest(request.url, headers, time.monotonic()))
-
-
-def register_handlers(client: Any) -> None:
-    """Prepare a client of aiobotocore for the ObjectCall of S3Transfers."""
-    events = client.meta.events
-    events.register("before-sign.s3", _omit_payload_hash, unique_id="reorder-payload-hash")
-    events.register_last("before-send.s3", _intercept_request, unique_id="reorder-interception")
-
-
-def _sign_request(call: ObjectCall, method: str, **options: Any) -> _SignedRequest:
-    async def intercept_call() -> _SignedRequest:
-        _is_signing_only.set(True)
-        try:
-            await call(method, **options)
-        except _InterceptedRequest as interception:
-            request: _SignedRequest = interception.args[0]
-            return request
-        raise TransferError
-
-    return wait_for(intercept_call())
 
 
 def _encode_crc32(buffers: Sequence[Buffer]) -> str:
@@ -136,9 +102,13 @@ def _check_response_checksum(response: HTTPResponse, data: bytes) -> None:
 
 
 class S3Transfers:
-    """The connections of one process to the service of one client. Each method may raise TransferError."""
+    """The connections of one process to the service of one file system of s3fs.
 
-    def __init__(self, config: Any, verify: bool | str) -> None:
+    A path begins with the bucket. Each method may raise TransferError.
+    """
+
+    def __init__(self, file_system: Any, config: Any, verify: bool | str) -> None:
+        self._file_system = file_system
         self._verify = verify
         self._timeout = config.read_timeout and max(config.read_timeout, config.connect_timeout or 0)
         self._has_default_uploads = (
@@ -149,7 +119,7 @@ class S3Transfers:
         self._lock = threading.Lock()
         self._tls_context: ssl.SSLContext | None = None
         self._idle_connections: dict[tuple[str, str], list[HTTPConnection]] = {}
-        self._signed_reads: dict[str, _SignedRequest] = {}
+        self._templates: dict[tuple[str, str], RequestTemplate] = {}
         self._resume_time = 0.0
 
     def _take_connection(self, scheme: str, host: str) -> HTTPConnection:
@@ -159,76 +129,74 @@ class S3Transfers:
                 if _is_open(connection := connections.pop()):
                     return connection
                 connection.close()
-            if scheme == "http:":
+            if scheme == "http":
                 return HTTPConnection(host, timeout=self._timeout)
             if self._tls_context is None:  # Loading the certificates takes 20 ms.
                 path = import_module("botocore.httpsession").get_cert_path(self._verify)
                 self._tls_context = ssl.create_default_context(cafile=path)
             return HTTPSConnection(host, timeout=self._timeout, context=self._tls_context)
 
-    @contextmanager
-    def _translate_errors(self) -> Iterator[None]:
-        if time.monotonic() < self._resume_time:
+    async def _make_template_request(self, method: str, bucket: str) -> None:
+        await self._file_system.set_session()
+        register_handlers(await self._file_system.get_s3(bucket))
+        options = self._file_system.req_kw | _TEMPLATE_OPTIONS[method]
+        await self._file_system._call_s3(method, Bucket=bucket, Key=TEMPLATE_KEY, **options)
+
+    def _sign_request(
+        self, method: str, path: str, query: Mapping[str, str], headers: Mapping[str, str]
+    ) -> SignedRequest:
+        bucket, key, _ = self._file_system.split_path(path)
+        with self._lock:
+            template = self._templates.get((method, bucket))
+            if template is None or template.has_expired:
+                template = wait_for(create_template(partial(self._make_template_request, method, bucket)))
+                self._templates[method, bucket] = template
+        if not template.is_usable:
             raise TransferError
-        try:
-            yield
-        except Exception as error:
-            self._resume_time, self._signed_reads = time.monotonic() + PAUSE_SECONDS, {}
-            raise TransferError from error
+        return template.sign_request(key, query, headers)
 
     @contextmanager
     def _exchange_request(
-        self, method: str, request: _SignedRequest, headers: dict[str, str], body: Any = None
+        self, method: str, path: str, query: Mapping[str, str], headers: Mapping[str, str], body: Any = None
     ) -> Iterator[HTTPResponse]:
         """Yield the response. The block must read its whole body."""
-        scheme, _, host, path = request.url.split("/", 3)
-        connection = self._take_connection(scheme, host)
+        if time.monotonic() < self._resume_time:
+            raise TransferError
+        connection = None
         try:
-            connection.request(method, f"/{path}", body, request.headers | headers)
+            request = self._sign_request(method, path, query, headers)
+            connection = self._take_connection(request.scheme, request.host)
+            connection.request(request.method, request.target, body, request.headers)
             with connection.getresponse() as response:
                 yield response
                 if not response.isclosed() or response.length:
                     raise TransferError
-        except BaseException:
-            connection.close()
-            raise
-        self._idle_connections[scheme, host].append(connection)
+            self._idle_connections[request.scheme, request.host].append(connection)
+            connection = None
+        except Exception as error:
+            self._resume_time, self._templates = time.monotonic() + PAUSE_SECONDS, {}
+            raise TransferError from error
+        finally:
+            if connection is not None:
+                connection.close()
 
-    def _sign_read(self, call: ObjectCall, path: str) -> _SignedRequest:
-        """The signature does not cover the range, so it serves all reads of the object."""
-        request = self._signed_reads.get(path)
-        if request is None or time.monotonic() - request.time > _SIGNATURE_SECONDS:
-            if len(self._signed_reads) >= _MAX_SIGNED_READS:
-                self._signed_reads = {}
-            request = self._signed_reads[path] = _sign_request(call, "get_object")
-        return request
-
-    def read_object(
-        self, call: ObjectCall, path: str, headers: dict[str, str]
-    ) -> tuple[bytes | None, str | None]:
-        """Return the body and the ETag, or None twice if the object does not exist."""
-        with (
-            self._translate_errors(),
-            self._exchange_request("GET", self._sign_read(call, path), headers) as response,
-        ):
+    def read_object(self, path: str, headers: Mapping[str, str]) -> tuple[bytes | None, str | None]:
+        """Return the body and the ETag, or None twice if the object does not exist. headers has the range."""
+        with self._exchange_request("get_object", path, {}, headers) as response:
             data = response.read()
             if response.status == 404 and b"<Code>NoSuchKey</Code>" in data:
                 return None, None
-            if response.status != (206 if headers else 200):
-                raise TransferError
-            if response.length is None and not response.chunked:  # Truncation could not be detected.
+            is_delimited = response.length is not None or response.chunked
+            if response.status != (206 if headers else 200) or not is_delimited:
                 raise TransferError
             _check_response_checksum(response, data)
             return data, response.headers.get("ETag", "").strip('"')
 
-    def read_ranges(self, call: ObjectCall, path: str, ranges: Sequence[RangeRead]) -> None:
+    def read_ranges(self, path: str, ranges: Sequence[RangeRead]) -> None:
         """Fill ranges of bytes, whose offsets increase, with one request. The gaps are read and discarded."""
         position, stop = ranges[0][1], ranges[-1][1] + len(ranges[-1][2])
-        headers = {"Range": f"bytes={position}-{stop - 1}"}
-        with (
-            self._translate_errors(),
-            self._exchange_request("GET", self._sign_read(call, path), headers) as response,
-        ):
+        headers = {"range": f"bytes={position}-{stop - 1}"}
+        with self._exchange_request("get_object", path, {}, headers) as response:
             if response.status != 206 or response.length != stop - position:
                 raise TransferError
             for _, offset, buffer in ranges:
@@ -238,21 +206,38 @@ class S3Transfers:
                     raise TransferError
                 position = offset + len(buffer)
 
-    def send_body(self, call: ObjectCall, method: str, buffers: Sequence[Buffer], **options: Any) -> str:
+    def send_body(
+        self, method: str, path: str, buffers: Sequence[Buffer], query: Mapping[str, str], is_new: bool
+    ) -> str:
         """Make a request of put_object or upload_part, and return the ETag."""
         views = [view.cast("B") for item in buffers if (view := memoryview(item)).nbytes]
         byte_count = sum(map(len, views))
         if not (self._has_default_uploads and MIN_BODY_BYTES <= byte_count <= MAX_BODY_BYTES):
             raise TransferError
-        with self._translate_errors():
-            request = _sign_request(call, method, Body=b"", ChecksumCRC32=_encode_crc32(views), **options)
-            headers = {"Content-Length": str(byte_count)}
-            with self._exchange_request("PUT", request, headers, _iterate_pieces(views)) as response:
-                response.read()
-                if response.status != 200:
-                    raise TransferError
-                tag: str = response.headers["ETag"]
-                return tag
+        headers = {_CRC32_HEADER: _encode_crc32(views), "content-length": str(byte_count)}
+        headers |= {"if-none-match": "*"} if is_new else {}
+        with self._exchange_request(method, path, query, headers, _iterate_pieces(views)) as response:
+            response.read()
+            if response.status != 200 or not (tag := response.headers.get("ETag")):
+                raise TransferError
+            return tag
+
+    def confirm_upload(self, path: str, upload: Upload) -> None:
+        with self._exchange_request("list_parts", path, {"uploadId": upload.id}, {}) as response:
+            if b"<ListPartsResult" not in response.read() or response.status != 200:
+                raise TransferError
+
+    def complete_upload(self, path: str, upload: Upload) -> None:
+        """S3 can report an error in a response with status 200."""
+        parts = "".join(
+            f"<Part><PartNumber>{number}</PartNumber><ETag>{escape(tag)}</ETag></Part>"
+            for number, tag in enumerate(upload.part_tags, 1)
+        )
+        body = f'<CompleteMultipartUpload xmlns="{_XML_NAMESPACE}">{parts}</CompleteMultipartUpload>'.encode()
+        query, headers = {"uploadId": upload.id}, {PAYLOAD_HASH_HEADER: sha256(body).hexdigest()}
+        with self._exchange_request("complete_multipart_upload", path, query, headers, body) as response:
+            if b"</CompleteMultipartUploadResult>" not in response.read() or response.status != 200:
+                raise TransferError
 
 
 def _create_transfers(file_system: Any, client: Any) -> S3Transfers | None:
@@ -268,7 +253,7 @@ def _create_transfers(file_system: Any, client: Any) -> S3Transfers | None:
         and not import_module("botocore.utils").get_environ_proxies(client.meta.endpoint_url).keys()
         & {"http", "https"}
     )
-    return S3Transfers(config, verify) if is_ordinary and verify else None
+    return S3Transfers(file_system, config, verify) if is_ordinary and verify else None
 
 
 def get_transfers(file_system: Any) -> S3Transfers:
@@ -279,6 +264,8 @@ def get_transfers(file_system: Any) -> S3Transfers:
                 client = wait_for(file_system.set_session())
             except Exception as error:
                 raise TransferError from error
+            if len(_transfers) == _MAX_FILE_SYSTEMS:
+                del _transfers[next(iter(_transfers))]
             _transfers[file_system] = _create_transfers(file_system, client)
         if (transfers := _transfers[file_system]) is None:
             raise TransferError

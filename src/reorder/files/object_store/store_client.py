@@ -4,7 +4,7 @@ The libraries below the store handle credentials and retries.
 """
 
 import asyncio
-from collections.abc import Collection, Hashable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Hashable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 
@@ -246,6 +246,12 @@ class StoreClient:
         other_uploads receives, by id, the key of each further listed upload to one of the same keys.
         """
         return not uploads
+
+    async def complete_uploads(
+        self, uploads: Mapping[str, Upload], complete_upload: Callable[[str], Awaitable[object]]
+    ) -> None:
+        """Complete each of uploads, or call complete_upload with its key, also after a request has failed."""
+        await run_concurrently(complete_upload, uploads)
 
     async def complete_upload(self, key: str, upload: Upload) -> None:
         """Raise FileNotFoundError if upload neither exists nor has produced the present object."""
