@@ -23,7 +23,7 @@ from reorder.primitives.expressions import (
     has_rechunk,
 )
 from reorder.primitives.regions import pair_reshape_axes
-from reorder.primitives.tiling import get_max_chunk, get_tile_elements
+from reorder.primitives.tiling import get_max_chunk, get_tile_elements, merge_runs
 from reorder.protocol.grid import (
     Chunks,
     Grid,
@@ -33,16 +33,19 @@ from reorder.protocol.grid import (
     get_grid_shape,
     get_region_shape,
     make_full_region,
+    select_chunks,
 )
 from reorder.protocol.version import Placement, Version
 
 MAX_MERGED_BLOCKS = 64
+MAX_PADDED_BLOCK_RATIO = 1.25
+"""Of a block with padding to the mean block, along one axis. It bounds the blocks of a loop that appends."""
 MAX_JOINED_ELEMENTS = 1 << 25
 """Sliding windows over more stored elements per task are read in strips, at the cost of repeated copies."""
 
 
 class Layout(NamedTuple):
-    """Cell b of blocks reads only block b of a version, which has this placement."""
+    """Apart from thin padding, cell b of blocks reads only block b of a version, which has this placement."""
 
     blocks: Grid
     placement: Placement
@@ -74,22 +77,45 @@ def find_layout(expression: Expression, min_elements: int = 0) -> Layout | None:
                 best = layout
         return best
     if type(expression) is Concatenate:
-        base = max(expression.operands[:3], key=lambda child: child.shape[expression.axis])
-    elif isinstance(expression, Strided | Reshape | Take | Gather):
-        base = expression.base
-    else:
+        return _find_joined_layout(expression, min_elements)
+    if not isinstance(expression, Strided | Reshape | Take | Gather):
         return None
-    if (layout := find_layout(base, min_elements)) is None:
+    if (layout := find_layout(expression.base, min_elements)) is None:
         return None
     if type(expression) is Strided:
-        blocks = _map_strided_blocks(layout.blocks, expression.shape, expression.steps)
-    elif isinstance(expression, Take | Concatenate):
+        blocks = _map_strided_blocks(layout.blocks, expression.shape, expression.offsets, expression.steps)
+    elif type(expression) is Take:
         blocks = _resize_whole_axis(layout.blocks, expression.axis, expression.shape[expression.axis])
     elif type(expression) is Gather:
         blocks = _map_gathered_blocks(layout.blocks, expression.axes, expression.shape)
     else:
         blocks = _map_reshaped_blocks(layout.blocks, expression.shape)
     return None if blocks is None else Layout(blocks, layout.placement)
+
+
+def _find_joined_layout(node: Concatenate, min_elements: int) -> Layout | None:
+    """The shorter operands join the first and the last block of the longest."""
+    axis, length = node.axis, node.shape[node.axis]
+    lengths = [child.shape[axis] for child in node.operands[:3]]
+    index = lengths.index(max(lengths))
+    if (layout := find_layout(node.operands[index], min_elements)) is None:
+        return None
+    if blocks := _resize_whole_axis(layout.blocks, axis, length):
+        return Layout(blocks, layout.placement)
+    chunks = _shift_chunks(layout.blocks[axis], sum(lengths[:index]), length)
+    max_length = MAX_PADDED_BLOCK_RATIO * length / get_chunk_counts(layout.blocks)[axis]
+    if chunks is None or get_max_chunk(chunks) > max_length:
+        return None
+    return Layout((*layout.blocks[:axis], chunks, *layout.blocks[axis + 1 :]), layout.placement)
+
+
+def _shift_chunks(chunks: Chunks, shift: int, length: int) -> Chunks | None:
+    """Move the inner bounds of chunks by shift, in an axis of length. None means that one falls outside."""
+    bounds = get_bounds(chunks)
+    first, last = bounds[1] + shift, length - bounds[-2] - shift
+    if first <= 0 or last <= 0:
+        return None
+    return merge_runs([(first, 1), *select_chunks(chunks, 1, len(bounds) - 2), (last, 1)])
 
 
 def _find_cached_layout(node: Blockwise) -> Layout | None:
@@ -115,9 +141,9 @@ def _resize_whole_axis(blocks: Grid, axis: int, length: int) -> Grid | None:
 
 @lru_cache(maxsize=1024)
 def _map_strided_blocks(
-    blocks: Grid, shape: tuple[int, ...], steps: tuple[tuple[int, ...], ...]
+    blocks: Grid, shape: tuple[int, ...], offsets: tuple[int, ...], steps: tuple[tuple[int, ...], ...]
 ) -> Grid | None:
-    """Each split axis of the base must be kept whole, and in order."""
+    """The split axes of the base must be kept in order, each whole or trimmed by less than half."""
     mapped: list[Chunks] = [((length, 1),) for length in shape]
     previous = -1
     for base_axis, (count, length) in enumerate(
@@ -127,10 +153,22 @@ def _map_strided_blocks(
             axis = next(
                 (axis for axis, row in enumerate(steps) if row[base_axis] == 1 and shape[axis] == length), -1
             )
-            if axis <= previous:
+            chunks: Chunks | None = blocks[base_axis]
+            if axis < 0 and (axis := _find_sliced_axis(steps, base_axis)) >= 0:
+                is_trimmed = 2 * shape[axis] > length
+                chunks = (
+                    _shift_chunks(blocks[base_axis], -offsets[base_axis], shape[axis]) if is_trimmed else None
+                )
+            if axis <= previous or chunks is None:
                 return None
-            mapped[axis], previous = blocks[base_axis], axis
+            mapped[axis], previous = chunks, axis
     return tuple(mapped)
+
+
+def _find_sliced_axis(steps: tuple[tuple[int, ...], ...], base_axis: int) -> int:
+    """Return the only axis of a view that moves along base_axis, if its step is 1, and otherwise -1."""
+    column = [row[base_axis] for row in steps]
+    return column.index(1) if [step for step in column if step] == [1] else -1
 
 
 @lru_cache(maxsize=256)
