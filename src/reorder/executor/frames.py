@@ -6,6 +6,7 @@ import socket
 import time
 from collections.abc import Iterator
 
+from reorder.executor.heap import ExecutorHeap
 from reorder.executor.messages import FRAME_HEADER
 from reorder.primitives.source_io import open_file_cache
 
@@ -16,11 +17,12 @@ See journal/measurements/executor-costs.md.
 """
 MAX_SPUN_GAP_SECONDS = 0.01
 """An executor spins only if its previous wait was shorter than this."""
+IDLE_HEAP_MILLISECONDS = 5
 IDLE_FILE_MILLISECONDS = 500
 
 
-def receive_frames(connection: socket.socket) -> Iterator[bytearray]:
-    """Yield the body of each frame. While waiting, close the file that a source has left open."""
+def receive_frames(connection: socket.socket, heap: ExecutorHeap) -> Iterator[bytearray]:
+    """Yield the body of each frame. While waiting, trim heap and close the file that a source left open."""
     poller = select.poll()
     poller.register(connection, select.POLLIN)
     received, spin_seconds = bytearray(), 0.0
@@ -36,6 +38,8 @@ def receive_frames(connection: socket.socket) -> Iterator[bytearray]:
         start = time.monotonic()
         while time.monotonic() - start < spin_seconds and not poller.poll(0):
             os.sched_yield()
+        if heap.has_excess and not poller.poll(IDLE_HEAP_MILLISECONDS):
+            heap.release_free_memory()
         if open_file_cache.has_file and not poller.poll(IDLE_FILE_MILLISECONDS):
             open_file_cache.close_file()
         if not (data := connection.recv(1 << 16)):

@@ -21,8 +21,17 @@ class ExecutorHeap:
         self._statistics_descriptor = os.open("/proc/self/statm", os.O_RDONLY)
         self._used_bytes = self._measure_private_bytes()
         """The private memory at the last time that none of it was free."""
+        self._last_stage = b""
+        self.has_excess = False
+        """The free memory exceeds retained_bytes. It is kept only for another task of the same stage."""
 
-    def release_excess(self, task_seconds: float) -> None:
+    def begin_task(self, stage: bytes) -> None:
+        """A task of the last stage would fault the excess in again, and its node has counted it."""
+        if self.has_excess and stage != self._last_stage:
+            self.release_free_memory()
+        self._last_stage = stage
+
+    def finish_task(self, task_seconds: float) -> None:
         """Call this between tasks. During a task, malloc returns no memory to the system."""
         self._unchecked_seconds += task_seconds
         if self._unchecked_seconds < MAX_UNCHECKED_SECONDS:
@@ -30,12 +39,11 @@ class ExecutorHeap:
         self._unchecked_seconds = 0.0
         # A function and its globals form a cycle, which can hold large arrays.
         gc.collect(1)
-        if self._measure_private_bytes() > self._used_bytes + self._retained_bytes:
-            self.release_free_memory()
+        self.has_excess = self._measure_private_bytes() > self._used_bytes + self._retained_bytes
 
     def release_free_memory(self) -> None:
         self._libc.malloc_trim(ctypes.c_size_t(0))
-        self._used_bytes = self._measure_private_bytes()
+        self._used_bytes, self.has_excess = self._measure_private_bytes(), False
 
     def _measure_private_bytes(self) -> int:
         _, resident_pages, shared_pages, _ = os.pread(self._statistics_descriptor, 128, 0).split(None, 3)

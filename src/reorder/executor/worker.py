@@ -349,13 +349,15 @@ def run_executor(config: ExecutorConfig) -> None:
     open_file_cache.is_enabled = True
     enable_phase_timers()
     payload_expiry = PayloadExpiry(time.perf_counter())
-    for frame in receive_frames(connection):
+    for frame in receive_frames(connection, heap):
         if not frame:
             mapper.forget_peers()
         elif frame == TRIM_HEAP_FRAME[FRAME_HEADER.size :]:
             heap.release_free_memory()
         else:
             start = time.perf_counter()
-            send_result_frame(connection, _record_seconds(runner.run_task(decode_request(frame)), start))
-            heap.release_excess(time.perf_counter() - start)
+            heap.begin_task((request := decode_request(frame)).stage)
+            send_result_frame(connection, _record_seconds(runner.run_task(request), start))
+            del request
+            heap.finish_task(time.perf_counter() - start)
             payload_expiry.clear_cache_if_due(start)
