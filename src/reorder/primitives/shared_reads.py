@@ -115,7 +115,7 @@ class SharedReads:
         """A streaming task reads one tile at a time. User code, per_tile or recomputed, has no network."""
         self._loop = loop
         self._operands = operands
-        self._keys: dict[int, Hashable] = {}
+        self._keys: dict[int, tuple[object, Hashable]] = {}
         self._interior_ids: set[int] = set()
         self._stencil_keys: set[Hashable] = set()
         self.nodes: dict[Hashable, Expression] = {}
@@ -138,9 +138,7 @@ class SharedReads:
             self._select_candidates(is_streaming or bool(self._stencil_keys))
 
     def get_key(self, node: Expression) -> Hashable:
-        if id(node) not in self._keys:
-            self._keys[id(node)] = get_structure_key(node)
-        return self._keys[id(node)]
+        return get_structure_key(node, self._keys)
 
     def _scan_node(self, node: Expression, is_user_input: bool, is_confined: bool) -> None:
         """Find the nodes above the candidates, and select those that this stage must not evaluate."""

@@ -84,6 +84,13 @@ def get_bounds(chunks: Chunks) -> Sequence[int]:
     return tuple(accumulate(decode_chunks(chunks), initial=0))
 
 
+def find_chunk_range(bounds: Sequence[int], start: int, stop: int) -> tuple[int, int]:
+    """Return the range of the indices of the chunks that hold the elements from start to stop."""
+    if type(bounds) is _RunBounds:
+        return bounds.find_chunk(start), bounds.find_chunk(stop - 1) + 1
+    return bisect_right(bounds, start) - 1, bisect_left(bounds, stop)
+
+
 def select_chunks(chunks: Chunks, start: int, stop: int) -> Chunks:
     """Return the chunks whose indices are in the range from start to stop."""
     ends = accumulate([count for _, count in chunks])
@@ -154,10 +161,7 @@ def split_region(grid: Grid, region: Region) -> tuple[tuple[int, Region], ...]:
     for chunks, (start, stop) in zip(grid, region, strict=True):
         bounds = get_bounds(chunks)
         count = len(bounds) - 1
-        if type(bounds) is _RunBounds:
-            positions = range(bounds.find_chunk(start), bounds.find_chunk(stop - 1) + 1)
-        else:
-            positions = range(bisect_right(bounds, start) - 1, bisect_left(bounds, stop))
+        positions = range(*find_chunk_range(bounds, start, stop))
         ranges = [
             (position, (max(start, bounds[position]), min(stop, bounds[position + 1])))
             for position in positions

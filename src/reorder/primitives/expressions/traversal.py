@@ -135,15 +135,22 @@ def measure_expression(expression: Expression) -> ExpressionSize:
     return ExpressionSize(term_count, depth, len(sources) or has_source(expression), step_term_count)
 
 
-def get_structure_key(value: Any) -> Hashable:
-    """Return a key that is equal for expressions, or instructions, that were built in the same way."""
+def get_structure_key(value: Any, known_keys: dict[int, tuple[Any, Hashable]] | None = None) -> Hashable:
+    """Return a key that is equal for expressions, or instructions, that were built in the same way.
+
+    known_keys has parts and their keys by id, and is extended. Those parts must not change.
+    """
     if type(value) is Graph:
         return value  # Its steps can be many, and lines share it without copying it.
     if isinstance(value, Payload):
         return value.data
-    if isinstance(value, Struct) and type(value) is not Version:
-        return (type(value), *map(get_structure_key, astuple(value)))
-    if type(value) is tuple and value and isinstance(value[0], Struct):
-        return tuple(map(get_structure_key, value))
     key: Hashable = value
+    if isinstance(value, Struct) and type(value) is not Version:
+        known_keys = {} if known_keys is None else known_keys
+        if id(value) not in known_keys:
+            fields = [get_structure_key(item, known_keys) for item in astuple(value)]
+            known_keys[id(value)] = value, (type(value), *fields)
+        key = known_keys[id(value)][1]
+    elif type(value) is tuple and value and isinstance(value[0], Struct):
+        key = tuple([get_structure_key(item, known_keys) for item in value])
     return key
