@@ -8,6 +8,7 @@ from functools import partial
 from math import prod
 from sys import getrefcount
 from typing import Any, NamedTuple
+from weakref import getweakrefcount
 
 import numpy as np
 from msgspec.structs import replace
@@ -28,8 +29,8 @@ from reorder.primitives.kernel_results import BLOCK_ERROR_ATTRIBUTE, store_value
 from reorder.primitives.layout import is_piecewise
 from reorder.primitives.phase_timers import copy_timer
 from reorder.primitives.private_tiles import TileCopier
+from reorder.primitives.reference_counts import LOCAL_REFERENCE_COUNT
 from reorder.primitives.stage import Axes, Stage, make_identity_axes, map_tile_ranges
-from reorder.primitives.tile_chains import LOCAL_REFERENCE_COUNT
 from reorder.primitives.tiles import (
     PIECE_BYTES,
     PieceConsumer,
@@ -200,6 +201,9 @@ class _KernelCaller:
         """For a result that has the dtype and shape of the only output."""
         self.consume_piece: PieceConsumer | None = None
         """As in BlockRun, for a stage without a kernel."""
+        self.keeps_result = False
+        """A result that has no other reference becomes kept_result, and the only output stays unwritten."""
+        self.kept_result: NDArray[Any] | None = None
 
     def compute_box(
         self, tile_ranges: Region, inputs: Sequence[Any], outputs: Sequence[NDArray[Any]]
@@ -217,7 +221,14 @@ class _KernelCaller:
             if not self.enable_input_copies(error):
                 raise
         else:
-            self.store_result(result, outputs)
+            if (
+                self.keeps_result
+                and _can_replace_output(result, outputs[0])
+                and getrefcount(result) == LOCAL_REFERENCE_COUNT
+            ):
+                self.kept_result = result
+            else:
+                self.store_result(result, outputs)
             return
         self.compute_box(tile_ranges, inputs, outputs)
 
@@ -246,6 +257,17 @@ class _KernelCaller:
         return True
 
 
+def _can_replace_output(result: Any, output: NDArray[Any]) -> bool:
+    return (
+        type(result) is np.ndarray
+        and (result.dtype, result.shape, result.strides) == (output.dtype, output.shape, output.strides)
+        and result.flags.owndata
+        and result.flags.writeable
+        and result.flags.c_contiguous
+        and not getweakrefcount(result)
+    )
+
+
 class _DigestingCaller(_KernelCaller):
     """Writes the digest of the results to the first output, and the results to any further outputs."""
 
@@ -264,7 +286,13 @@ class _DigestingCaller(_KernelCaller):
         if self._stage.digested:
             # Rounding depends on strides, which differ between a file, a buffer and a recomputed operand.
             inputs = [*inputs[: self.unused_count], *map(make_c_contiguous, inputs[self.unused_count :])]
-        self._value_caller.compute_box(tile_ranges, inputs, results)
+        caller = self._value_caller
+        caller.keeps_result = len(results) == 1 and (self.keeps_result or not targets)
+        caller.compute_box(tile_ranges, inputs, results)
+        if caller.kept_result is not None:
+            self.kept_result = caller.kept_result if targets else None
+            results = targets = [caller.kept_result]
+            caller.kept_result = None
         digests[...] = compute_digest(results, 0)
         for target, values in zip(() if results is targets else targets, results, strict=False):
             copy_rows(target, values)
@@ -314,11 +342,38 @@ class BlockRun:
         self._object_indices = _list_object_operands(stage)
         self._needs_private_tiles = _needs_private_tiles(stage)
         self._can_rerun = not self.first_tile or stage.digested is not None
-        is_last_use = self._needs_private_tiles and self.tile_count == 1 and not self._can_rerun
+        self.has_known_digests = False
+        """The caller compares the digests with those of an earlier run."""
+        self._offered_inputs: Sequence[NDArray[Any]] | None = None
+        self._keeps_result = False
+        self._kept_result: NDArray[Any] | None = None
+        is_one_call = self._needs_private_tiles and self.tile_count == 1
         try:
-            self._inputs = _get_inputs(stage, self._tile_ranges, reader, self._object_indices, is_last_use)
+            self._inputs = _get_inputs(stage, self._tile_ranges, reader, self._object_indices, is_one_call)
         except Exception as error:
             self._read_error = error
+        if self._inputs is not None and is_one_call and self._can_rerun and not stage.lazy_operands:
+            self._offered_inputs = None if self._object_indices else self._inputs
+            self._inputs = list(map(_make_read_only, self._inputs))
+
+    def offer_inputs(self, inputs: Sequence[NDArray[Any]]) -> None:
+        """Give the values of all operands, of which the writable ones have no other use.
+
+        The caller must then use the result of take_result, if there is one, in place of its only array.
+        """
+        if self.tile_count == 1:
+            self._offered_inputs, self._keeps_result = inputs, len(self._outputs) == 2
+
+    def forbid_rerun(self) -> None:
+        """Declare that rerun_first_tile will not be called, which saves the copies of offered inputs."""
+        self._can_rerun, offered = False, self._offered_inputs
+        if offered is not None and self._inputs is not None and self._needs_private_tiles:
+            pairs = zip(offered, self._inputs, strict=True)
+            self._inputs = [new if new.flags.writeable else old for new, old in pairs]
+
+    def take_result(self) -> NDArray[Any] | None:
+        result, self._kept_result = self._kept_result, None
+        return result
 
     def load_object_operands(self) -> None:
         """Call this after the kernel is unpickled, so that the objects share its classes and globals."""
@@ -340,6 +395,7 @@ class BlockRun:
         """
         self.load_object_operands()
         caller = _make_caller(self._stage, self._reader, kernel)
+        caller.keeps_result = self._keeps_result
         error, self._read_error = self._read_error, None
         try:
             if self._inputs is not None:
@@ -360,15 +416,17 @@ class BlockRun:
             caller.copy_result, caller.consume_piece = copy_rows, None
             return self._locate_failures(caller, error, on_failure)
         finally:
+            self._kept_result, caller.kept_result = caller.kept_result, None
             del error  # Its traceback refers to this frame.
 
     def rerun_first_tile(self, kernel: Any) -> tuple[list[NDArray[Any]], list[NDArray[Any]]]:
         """After a run of a per-tile kernel, return copies of the first tile's results, and new results.
 
-        This must be the first block of its stage, unless the stage keeps digests.
+        This must be the first block of its stage, unless the stage keeps digests, which are then the results.
         """
         assert self._inputs is not None and self._can_rerun
         columns, targets = self._split_block(self._inputs)
+        targets = targets[:1] if self._stage.digested else targets
         first_results = [next(target).copy() for target in targets]
         new_results = [np.zeros_like(values) for values in first_results]
         current_tile = self.get_current_tile()
@@ -567,11 +625,15 @@ def _get_inputs(
     while pending:
         values = pending.pop()
         is_private = is_last_use and values.flags.owndata and getrefcount(values) == LOCAL_REFERENCE_COUNT
-        if values.flags.writeable and not is_private:
-            values = values.view()
-            values.flags.writeable = False
-        inputs.append(values)
+        inputs.append(values if is_private else _make_read_only(values))
     return inputs
+
+
+def _make_read_only(values: NDArray[Any]) -> NDArray[Any]:
+    if values.flags.writeable:
+        values = values.view()
+        values.flags.writeable = False
+    return values
 
 
 def _get_tile_inputs(stage: Stage, tile_range: Region, reader: Reader) -> list[Any]:

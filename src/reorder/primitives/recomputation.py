@@ -157,14 +157,18 @@ def recompute_tiles(
     encoded_call: NDArray[np.uint8],
     expected_digests: NDArray[np.uint64],
     *inputs: NDArray[Any],
-) -> None:
-    """Fill the outputs of context. label names the launch. Stored descriptions refer to this function."""
+) -> NDArray[Any] | None:
+    """Fill the outputs of context, or return the only one as a new array. Writable inputs may be changed.
+
+    label names the launch. Stored descriptions refer to this function.
+    """
     run = _prepare_run(
         call := _decode_call(encoded_call.tobytes()),
         context,
         digests := np.empty_like(expected_digests),
         inputs,
     )
+    run.has_known_digests = True
     try:
         call_runner.run_call(call, run, None)
     except Exception as error:
@@ -173,6 +177,7 @@ def recompute_tiles(
         ) from error
     call_runner.tile_counts[label] += run.tile_count
     verify_digests(label, call.stage.loop.origin, digests, expected_digests)
+    return run.take_result()
 
 
 def record_tiles(
@@ -182,19 +187,20 @@ def record_tiles(
     encoded_call: NDArray[np.uint8],
     _: Any,
     *inputs: NDArray[Any],
-) -> None:
+) -> NDArray[Any] | None:
     """Replaces recompute_tiles while the digests are not known, and sends them to the driver."""
     call, digests = (
         _decode_call(encoded_call.tobytes()),
         np.empty(get_region_shape(context.tile_ranges), DIGEST_DTYPE),
     )
-    outputs = call_runner.run_call(call, _prepare_run(call, context, digests, inputs), first_run)
+    outputs = call_runner.run_call(call, run := _prepare_run(call, context, digests, inputs), first_run)
     sent_results.append(
         (
             RECORDED_CHANNEL,
             msgpack.encode(RecordedTiles(serial, context.tile_ranges, digests.tobytes(), outputs)),
         )
     )
+    return run.take_result()
 
 
 def discard_values(values: NDArray[Any]) -> None:
@@ -210,9 +216,11 @@ def _prepare_run(
     call.stage.loop = Loop(
         call.stage.loop.tiles, make_single_tile(get_region_shape(box)), _SINGLE_BLOCK, origin
     )
-    return BlockRun(
+    run = BlockRun(
         call.stage, 0, lambda version, _: inputs[version.serial], [digests, *context.outputs], progress
     )
+    run.offer_inputs(inputs)
+    return run
 
 
 def verify_digests(label: str, origin: Sequence[int], actual: NDArray[Any], expected: NDArray[Any]) -> None:

@@ -10,16 +10,8 @@ from numpy.typing import NDArray
 
 from reorder.primitives.kernel_results import store_values
 from reorder.primitives.payload import Payload, copy_manifest, pack_importable
+from reorder.primitives.reference_counts import LOCAL_REFERENCE_COUNT
 from reorder.user_code.number_arguments import load_functions
-
-
-def _count_local_references() -> int:
-    """Return getrefcount of an object that only a local variable holds: 2, or 1 from Python 3.14 on."""
-    value = object()
-    return getrefcount(value)
-
-
-LOCAL_REFERENCE_COUNT = _count_local_references()
 
 
 @dataclass(frozen=True)

@@ -64,6 +64,9 @@ class Elementwise(VariadicNode, tag="Formula"):
 
     def evaluate(self, region: Region, reader: Reader, out: NDArray[Any] | None = None) -> NDArray[Any]:
         """The result may be out."""
+        if out is None and self.is_deferred and self._has_strips(region, False):
+            self.evaluate_into(region, reader, out := np.empty(get_region_shape(region), self.dtype))
+            return out
         if self.error_state is None:
             return self._compute_values(region, reader, out)
         divide, over, under, invalid = self.error_state
@@ -78,17 +81,29 @@ class Elementwise(VariadicNode, tag="Formula"):
         self, region: Region, reader: Reader, out: NDArray[Any], prefers_strips: bool
     ) -> Iterator[NDArray[Any]]:
         """Fill out, and yield its parts in C order. prefers_strips also splits a map of single blocks."""
-        has_strips = (
-            out.size > MAP_STRIP_ELEMENTS
-            and not self.is_deferred
-            and (_has_temporaries(self, out.size) or (prefers_strips and self._reads_single_blocks(region)))
-        )
+        has_strips = self._has_strips(region, prefers_strips)
         for strip, slices in _split_strips(region) if has_strips else [(region, ())]:
             target = slice_array(out, slices)
             result = self.evaluate(strip, reader, target)
             if result is not target:
                 target[...] = result
             yield target
+
+    def _has_strips(self, region: Region, prefers_strips: bool) -> bool:
+        if (size := prod(get_region_shape(region))) <= MAP_STRIP_ELEMENTS:
+            return False
+        if self.is_deferred:  # It has strips of its own, so only its operands can be large temporaries.
+            return (
+                size > MAX_TEMPORARY_ELEMENTS
+                and self._reads_only_blocks()
+                and (not self._reads_single_blocks(region))
+            )
+        return _has_temporaries(self, size) or (prefers_strips and self._reads_single_blocks(region))
+
+    def _reads_only_blocks(self) -> bool:
+        """Return whether each operand is a literal, a version, or rows of a version."""
+        bases = [child.base if type(child) is Take and not child.axis else child for child in self.operands]
+        return all(type(node) in (Stored, Literal) for node in bases)
 
     def _reads_single_blocks(self, region: Region) -> bool:
         return all(

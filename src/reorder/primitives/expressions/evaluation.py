@@ -126,8 +126,7 @@ class _SharingReader:
         if shared is None or (shared.values is None and shared.use_count <= 1):
             return None
         if (values := shared.values) is None:
-            values = np.empty(get_region_shape(shared.region), node.dtype)
-            node.compute_into(shared.region, self, values)
+            values = node.compute_values(shared.region, self)
             values.flags.writeable = False
         shared.use_count -= 1
         shared.values = values if shared.use_count else None

@@ -3,6 +3,7 @@
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
 from math import prod
+from sys import getrefcount
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
@@ -13,10 +14,12 @@ from reorder.primitives.axes import Axes, make_identity_axes, map_tile_ranges
 from reorder.primitives.expressions.task_memo import get_task_memo
 from reorder.primitives.expressions.warning_sites import WarningSite, attribute_warnings
 from reorder.primitives.payload import Payload
+from reorder.primitives.reference_counts import LOCAL_REFERENCE_COUNT
 from reorder.primitives.regions import slice_array
 from reorder.protocol.grid import (
     Grid,
     Region,
+    find_chunk_range,
     get_bounds,
     get_chunk_counts,
     get_grid_shape,
@@ -91,7 +94,7 @@ class KernelCall(Struct, array_like=True, eq=False, gc=False):
         for axis, (start, stop) in zip(self.outputs[output_index].axes, region, strict=True):
             if axis is not None:
                 bounds = get_bounds(axis.chunks or self.tiles[axis.loop_axis])
-                ranges[axis.loop_axis] = (bisect_right(bounds, start) - 1, bisect_left(bounds, stop))
+                ranges[axis.loop_axis] = find_chunk_range(bounds, start, stop)
         return tuple(ranges)
 
     def get_operand_regions(self, operands: Sequence[Evaluable], tile_ranges: Region) -> list[Region]:
@@ -195,8 +198,7 @@ def compute_single_box(
         np.empty(get_region_shape(part), decode_dtype(output.dtype_code))
         for part, output in zip(regions, call.outputs, strict=True)
     ]
-    _call_kernel(BoxContext(call, box, outputs, operand_regions), inputs)
-    return outputs[output_index]
+    return _call_kernel(BoxContext(call, box, outputs, operand_regions), inputs, True)[output_index]
 
 
 def _split_box(call: KernelCall, operands: Sequence[Evaluable], box: Region) -> Iterator[Region]:
@@ -215,20 +217,30 @@ def _split_box(call: KernelCall, operands: Sequence[Evaluable], box: Region) -> 
 def _read_operands(
     call: KernelCall, operands: Sequence[Evaluable], regions: Sequence[Region], reader: Any
 ) -> list[NDArray[Any]]:
+    """The values are read-only, except for a verified call those whose memory has no other reference."""
     inputs = []
     for operand, axes, region in zip(operands, call.operand_axes, regions, strict=True):
-        inputs.append(values := _read_operand(call, operand, axes, region, reader).view())
-        values.flags.writeable = False
+        values = _read_operand(call, operand, axes, region, reader)
+        if not (call.is_verified and values.flags.owndata and getrefcount(values) == LOCAL_REFERENCE_COUNT):
+            values = values.view()
+            values.flags.writeable = False
+        inputs.append(values)
     return inputs
 
 
-def _call_kernel(context: BoxContext, inputs: Sequence[NDArray[Any]]) -> None:
+def _call_kernel(
+    context: BoxContext, inputs: Sequence[NDArray[Any]], can_replace_outputs: bool = False
+) -> Sequence[NDArray[Any]]:
+    """Return the filled outputs. With can_replace_outputs, that may be the new array of a verified call."""
     call, outputs = context.call, context.outputs
     with attribute_warnings(call.site):
         result = call.kernel.load()(*[context] * call.takes_context, *inputs)
         if result is not None:
+            if can_replace_outputs and call.is_verified:
+                return [result]
             for output, values in zip(outputs, result if len(outputs) > 1 else [result], strict=True):
                 output[...] = values
+    return outputs
 
 
 def _find_overlap(axes: Axes, region: Region) -> tuple[int, int]:
