@@ -18,7 +18,7 @@ from reorder.primitives.expressions import (
     get_read_grid,
     get_versions,
     has_source,
-    kernel_nodes,
+    kernel_calls,
     measure_expression,
 )
 from reorder.primitives.stage import encode_inline, make_decoder
@@ -289,8 +289,8 @@ def test_reduction_of_whole_lanes_names_the_corrupt_chunk(tmp_path):
 def test_equal_kernels_run_once_for_a_piece(open_field, monkeypatch):
     totals = open_field("series").data.cumsum(0)
     expression = make_decoder(Expression)(encode_inline((totals - np.sort(totals, 0)).get_expression()))
-    calls, evaluate_call = [], kernel_nodes.evaluate_call
-    monkeypatch.setattr(kernel_nodes, "evaluate_call", lambda *args: calls.append(evaluate_call(*args)))
+    calls, call_kernel = [], kernel_calls._call_kernel
+    monkeypatch.setattr(kernel_calls, "_call_kernel", lambda *args: calls.append(1) or call_kernel(*args))
     actual = evaluate_region(expression, ((0, 240), (0, 2), (3, 6)), PartReader({}))
     expected = make_field().values[:, :2, 3:6].cumsum(0)
     np.testing.assert_array_equal(actual, expected - np.sort(expected, 0))

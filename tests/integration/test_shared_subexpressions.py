@@ -9,7 +9,7 @@ from reorder.primitives.expressions import (
     Expression,
     evaluate_region,
     get_read_grid,
-    kernel_nodes,
+    kernel_calls,
     measure_expression,
 )
 from reorder.primitives.stage import encode_inline, make_decoder
@@ -132,8 +132,8 @@ def test_each_kernel_runs_once_for_a_cell(open_field, monkeypatch):  # noqa: F81
     for _ in range(20):
         field = LOOP_BODIES["high_pass"](field)
     expression = make_decoder(Expression)(encode_inline(field.data.get_expression()))
-    calls, evaluate_call = [], kernel_nodes.evaluate_call
-    monkeypatch.setattr(kernel_nodes, "evaluate_call", lambda *args: calls.append(evaluate_call(*args)))
+    calls, call_kernel = [], kernel_calls._call_kernel
+    monkeypatch.setattr(kernel_calls, "_call_kernel", lambda *args: calls.append(1) or call_kernel(*args))
     cell = tuple((0, chunks[0][0]) for chunks in get_read_grid(expression))
     actual = evaluate_region(expression, cell, PartReader({}))
     assert len(calls) == 20
