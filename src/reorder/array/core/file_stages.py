@@ -12,6 +12,7 @@ from reorder.array.core.recomputed_results import Retention, add_digest_stage, c
 from reorder.array.core.scratch_results import (
     can_retry_in_scratch,
     export_unfit_result,
+    should_forward_spilled_result,
     should_prefer_scratch,
     try_forwarding,
 )
@@ -67,7 +68,10 @@ def _choose_retention(launch: Launch, kernel: Payload, plan: StagePlan) -> Reten
     nbytes = count_output_bytes(plan[2])
     if not launch.fallible or (should_prefer_scratch(launch, nbytes) and not try_forwarding(launch)):
         return Retention.VALUES
-    return choose_retention(launch, kernel, plan[0], plan[1], nbytes)
+    retention = choose_retention(launch, kernel, plan[0], plan[1], nbytes)
+    if retention is Retention.VALUES and should_forward_spilled_result(launch, kernel, nbytes):
+        return Retention.DIGESTS if try_forwarding(launch) else retention
+    return retention
 
 
 def _add_stage(

@@ -6,6 +6,7 @@ from reorder.array.core.redistribution import get_policy, plan_blocks
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch
 from reorder.primitives.expressions import Expression, get_nbytes
+from reorder.primitives.payload import Payload
 from reorder.protocol.grid import Grid
 
 
@@ -19,6 +20,17 @@ def should_prefer_scratch(launch: Launch, nbytes: int) -> bool:
     if not session.scratch.is_enabled or get_policy(launch).can_store(nbytes):
         return False
     return not session.scratch.can_cache(nbytes)
+
+
+def should_forward_spilled_result(launch: Launch, kernel: Payload, nbytes: int) -> bool:
+    """Return whether a result fits only on the disks, so that a chain should store only its last one."""
+    manifest, session = kernel.get_manifest(), _get_session(launch)
+    return (
+        get_policy(launch).would_spill(nbytes)
+        and (nbytes <= session.get_free_bytes() or session.forwarder.awaits_consumer)
+        and not launch.properties.has_side_effects
+        and not (manifest and (manifest.is_irreproducible or manifest.can_read_files))
+    )
 
 
 def try_forwarding(launch: Launch) -> bool:

@@ -9,7 +9,7 @@ See journal/decisions/recomputed-results.md.
 """
 
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from itertools import accumulate, zip_longest
 from typing import Any, NamedTuple, Protocol
@@ -93,7 +93,7 @@ class _Result(NamedTuple):
     cache_items: Sequence[CacheItem] = ()
     """Of a producer: its values, as far as the pass has cached them."""
     exported: Register | None = None
-    """Of the last producer of a pass: its values in scratch, which it adopts in place of digests."""
+    """Of the last producer of a pass: its stored or exported values, which it adopts in place of digests."""
 
 
 class _HeldLaunch(NamedTuple):
@@ -112,10 +112,12 @@ class Forwarder:
         """The retry of one of these runs alone, so that it adopts the tiles that had finished."""
         self._lookahead_registers: list[list[ref[Register]]] = []
         """In the fork: the results of each producer so far."""
+        self._lookahead_digests: list[Version] = []
+        self._is_sending = False
         self._sibling_filter: SiblingFilter | None = None
         """In the fork that looks for the siblings of a reduction."""
         self.exported_origin: Origin | None = None
-        """Of a producer whose values belong in scratch, unless only later producers read them."""
+        """Of a producer whose values belong in scratch or on disks, unless only later producers read them."""
         self.forwarded_count = 0
 
     @property
@@ -237,9 +239,10 @@ class Forwarder:
             self._continue_lookahead(launch, plan)
             return True
         plans = [plan, *map(_decode_plan, messages[1:])]
+        dead_indices, plans = plans[-1].dead_indices, [item for item in plans if item.stages]
         first_runs = [FirstRun(False, index > 0) for index, item in enumerate(plans) if item.digest_stage]
         keys = [item.compute_key() for item in plans]
-        results = self._run_pass(launch.origin, plans, first_runs, False, caller)
+        results = self._run_pass(launch.origin, plans, first_runs, False, caller, dead_indices)
         self._predicted = deque(zip(keys, results, strict=False) if any(results) else ())
         return False
 
@@ -248,13 +251,35 @@ class Forwarder:
         queue = self._session.queue
         assert queue.runahead is not None
         if plan is not None:
-            results = enumerate(self._lookahead_registers)
-            plan.dead_indices = [index for index, items in results if not any(item() for item in items)]
-            queue.runahead.send_message(encode_inline(plan))
-        self._lookahead_registers.append([ref(register) for register, _ in launch.writes])
+            self._send_plan(plan)
+            self._lookahead_digests += [stage.outputs[0].version for stage in plan.stages if stage.digested]
+        # The last step of a loop of x = f(x) drops its input after the last launch.
+        self._lookahead_registers.append(
+            [
+                ref(register, lambda _: self._send_plan(LaunchPlan([], [], {}, [])))
+                for register, _ in launch.writes
+            ]
+        )
         if plan is None or plan.digest_stage is None or len(self._lookahead_registers) == MAX_PRODUCERS:
             queue.stop_runahead("sync point")
         queue.add_safe_launch(launch.origin, launch.writes, LogRecord(launch.origin, (), ()))
+
+    def _send_plan(self, plan: LaunchPlan) -> None:
+        """In the fork. The garbage collector can call this during another call."""
+        queue = self._session.queue
+        if self._is_sending or queue.runahead is None:
+            return
+        self._is_sending = True
+        results = [[item() for item in items] for items in self._lookahead_registers]
+        others = set(queue.registers.get_registers()).difference(*results)
+        used = {version for register in others for version in register.get_value().versions}
+        plan.dead_indices = [
+            index
+            for index, (registers, digests) in enumerate(zip(results, self._lookahead_digests, strict=False))
+            if not any(registers) and digests not in used
+        ]
+        queue.runahead.send_message(encode_inline(plan))
+        self._is_sending = False
 
     # Siblings
 
@@ -314,6 +339,7 @@ class Forwarder:
         first_runs: list[FirstRun],
         is_writer: bool,
         caller: CallerState,
+        dead_indices: Container[int] = (),
     ) -> list[_Result | None]:
         """Return the result of each of plans that the pass has computed."""
         session, results = self._session, list[_Result | None]([None] * len(plans))
@@ -334,7 +360,7 @@ class Forwarder:
         live.update(version for plan in plans[:1] for item in plan.results for version in get_versions(item))
         live -= pending | {output.version for stage in plans[0].stages for output in stage.outputs}
         planner = ForwardingPlanner(plans, first_runs, live, session.allocate_temporary_serial)
-        forwarded = planner.plan_export() if is_exported else planner.plan_pass(is_writer)
+        forwarded = planner.plan_export(dead_indices) if is_exported else planner.plan_pass(is_writer)
         if forwarded is None or any(
             _identify_call(plans[index]) in self._failed_calls for index in forwarded.producers.values()
         ):

@@ -4,7 +4,7 @@ A producer is a launch that keeps only digests. In the pass, its expression reco
 verifying them, so its own stage need not run. Versions are named by serial, since a launch may be predicted.
 """
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from functools import partial
 from hashlib import blake2b
 from itertools import count, takewhile
@@ -55,7 +55,10 @@ class LaunchPlan(Struct, array_like=True):
     results: list[Expression]
     """The values that it writes to registers."""
     dead_indices: list[int] = []
-    """Of a predicted launch: the earlier producers of its fork whose arrays the program has dropped."""
+    """From a fork: the producers so far whose values only later producers use.
+
+    A plan without stages only updates this.
+    """
 
     @property
     def digest_stage(self) -> Stage | None:
@@ -161,12 +164,8 @@ class ForwardingPlanner:
             return ForwardedPass(*plan, False, covered)
         return None
 
-    def plan_export(self) -> ForwardedPass | None:
+    def plan_export(self, dead_indices: Container[int]) -> ForwardedPass | None:
         """Return the pass that stores the end of the longest chain whose other results are dropped."""
-        dead_indices, last_index = self._plans[-1].dead_indices, len(self._plans) - 1
-        if self._plans[-1].digest_stage and last_index - 2 in dead_indices:
-            # A loop of x = f(x) drops its last input too. If the program keeps it, it is recomputed.
-            dead_indices = [*dead_indices, last_index - 1]
         chain_length = next(index for index in count() if index not in dead_indices) + 1
         for index in range(min(chain_length, len(self._first_runs)) - 1, 0, -1):
             if len((last := self._plans[index]).results) > 1:

@@ -118,7 +118,10 @@ class Session(FrontEnd):
 
     @contextmanager
     def export_result(self, launch: Launch) -> Iterator[bool]:
-        """Surround the run of a forwarded pass. Yield whether its result goes to scratch."""
+        """Surround the run of a forwarded pass. Yield whether its result fits or goes to scratch."""
+        if launch.stages[-1].get_allocated_bytes() <= self.get_free_bytes():
+            yield True
+            return
         is_exported = self.scratch.export_stage(launch)
         with self.scratch.plan_launch(launch) if is_exported else nullcontext():
             yield is_exported
