@@ -32,7 +32,7 @@ from reorder.driver.frontend.deferred import add_sync_function, is_in_deferred_b
 from reorder.driver.frontend.faults import FaultHistory
 from reorder.driver.frontend.forwarding import Forwarder
 from reorder.driver.frontend.interrupts import add_tile_note
-from reorder.driver.frontend.passes import PassPlanner, count_shared_bytes
+from reorder.driver.frontend.passes import PassPlanner, count_shared_bytes, memoize_shared_reads
 from reorder.driver.frontend.registers import RegisterFile
 from reorder.driver.frontend.result_cache import ResultCache, copy_launch
 from reorder.driver.frontend.submission import LaunchQueue, Runahead
@@ -290,6 +290,7 @@ class FrontEnd:
         else:
             self.queue.add_safe_launch(launch.origin, launch.writes, record)
 
+    @memoize_shared_reads()
     def add_passes(self, launch: Launch, caller: CallerState) -> bool:
         """Buffer the reads that the tasks of launch would repeat, and set its cache_plan.
 

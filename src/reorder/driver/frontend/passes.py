@@ -6,7 +6,10 @@ and the release of the buffers. The buffers of the next pass wait for that barri
 of tiles, so the least (stage, tile) that fails is the least tile.
 """
 
-from collections.abc import Callable, Collection, Hashable, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
+from copy import copy
 from itertools import product
 from math import prod
 
@@ -64,8 +67,30 @@ INNER_BUFFER_WEIGHT = 1.5
 """The share of the budget for the buffers that fill a buffer, relative to its own. They include halos."""
 
 
+_known_reads: ContextVar[dict[object, SharedReads] | None] = ContextVar("known_reads", default=None)
+
+
+@contextmanager
+def memoize_shared_reads() -> Iterator[None]:
+    """Analyze each stage once within this context. Several planners ask about the stages of one launch."""
+    token = _known_reads.set({})
+    try:
+        yield
+    finally:
+        _known_reads.reset(token)
+
+
 def find_shared_reads(stage: Stage) -> SharedReads:
-    return SharedReads(stage.loop, stage.operands, stage.per_tile, stage.lazy_operands, stage.is_confined)
+    """The caller may change the attribute nodes of the result."""
+    options = stage.per_tile, stage.lazy_operands, stage.is_confined
+    if (known := _known_reads.get()) is None:
+        return SharedReads(stage.loop, stage.operands, *options)
+    key = stage.loop, options, *[(operand.expression, operand.axes) for operand in stage.operands]
+    if key not in known:
+        known[key] = SharedReads(stage.loop, stage.operands, *options)
+    shared = copy(known[key])
+    shared.nodes = dict(shared.nodes)
+    return shared
 
 
 def count_shared_bytes(stages: Sequence[Stage]) -> int:
