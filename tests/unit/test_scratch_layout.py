@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from reorder.errors import ScratchConflictError, ScratchError
+from reorder.files.object_store.range_groups import group_ranges
 from reorder.primitives import scratch_arrays, scratch_pages
 from reorder.primitives.block_store import DirectoryBlockStore
 from reorder.primitives.expressions import Source
@@ -127,7 +128,7 @@ def test_object_store_receives_one_request_per_object(tmp_path):
         patch.object(DirectoryBlockStore, "read_ranges", autospec=True, side_effect=read_ranges) as read,
     ):
         np.testing.assert_array_equal(array.take_rows(((0, 48), (0, 65), (0, 64)), rows), values[rows, :65])
-    assert sum(len(call.args[1]) for call in read.call_args_list) == 4
+    assert sum(len(group_ranges(call.args[1])) for call in read.call_args_list) == 4
 
 
 def make_masked_values():
@@ -173,3 +174,19 @@ def test_any_damaged_byte_of_a_table_or_page_is_reported(tmp_path):
             scratch_arrays._table_windows.clear()
             with pytest.raises(ScratchError):
                 array[0:2, 0:64, 0:128]
+
+
+def test_tiles_above_half_of_an_executor_still_get_a_merge_level():
+    shape = (12_000, 721, 1440)
+    source = Source(shape, encode_dtype(np.dtype("f4")), Payload(b""), make_grid(shape, (1, 721, 1440)))
+    cluster, ranges = ClusterShape(128, 1 << 17, executor_bytes=75 << 20), make_grid(shape, (12_000, 36, 36))
+    merged, last = plan_shuffle(cluster, source, ranges, 1 << 20, budget=4 << 30).levels
+    assert last == ranges and 4 * get_tile_elements(merged) <= cluster.executor_bytes // 2
+
+
+def test_halo_of_a_fragment_has_one_run_of_pages_per_side(tmp_path):
+    values = np.random.default_rng(0).random((8, 64, 160))
+    array = create_array(tmp_path, values, (8, 32, 160), (8, 32, 32))
+    ((*_, reads),) = array.layout.plan_reads(((0, 8), (31, 32), (31, 65)), None)
+    pages = [page for read in reads for page in read.pages]
+    assert len(reads) == 3 and pages == list(range(pages[0], pages[-1] + 1))

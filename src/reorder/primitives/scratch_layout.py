@@ -1,13 +1,15 @@
 """The pages of the objects of an array in scratch. They follow from two grids.
 
-An object holds one cell of the grid `objects`. It is a sequence of *fragments*, its intersections with the
-cells of the grid `ranges`, in C order. A fragment is a sequence of *segments*: all of its values, and then a
-copy of each face that a neighbor's halo can include. A segment is a sequence of *pages*, each of which has
+An object holds one cell of the grid `objects`. Its *fragments* are its intersections with the cells of the
+grid `ranges`. It begins with the values of each fragment, in C order, as one *segment*. A copy of each face
+that a neighbor's halo can include is a further segment. The faces of one side follow each other, so that a
+halo takes few requests. A segment is a sequence of *pages*, each of which has
 some rows along axis 0 in C order. scratch_pages has the bytes of a page.
 """
 
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
+from itertools import product
 from math import prod
 from typing import Any, NamedTuple
 
@@ -117,7 +119,8 @@ class ScratchLayout(NamedTuple):
 
     def list_segments(self, object_index: int) -> list[Segment]:
         fragments = self._get_fragments(get_cell_region(self.objects, object_index))
-        return [segment for fragment in _plan_segments(fragments) for segment in fragment]
+        segments = [segment for fragment in _plan_segments(fragments)[0] for segment in fragment]
+        return sorted(segments, key=lambda segment: segment.first_page)
 
     def plan_reads(
         self, region: Region, rows: NDArray[np.int64] | None
@@ -141,27 +144,29 @@ class ScratchLayout(NamedTuple):
             is_cached = row_data is None or len(row_data) <= 8 * MAX_CACHED_ROW_COUNT
             fragments = self._get_fragments(cell)
             reads = (_plan_cached_reads if is_cached else _plan_reads)(fragments, tuple(relative), row_data)
-            yield object_index, _plan_segments(fragments)[-1][-1].stop_page, slices, reads
+            yield object_index, _plan_segments(fragments)[1], slices, reads
 
 
 @lru_cache(maxsize=256)
-def _plan_segments(fragments: _Fragments) -> list[list[Segment]]:
-    result, page_count = [], 0
-    for _, whole in split_region(fragments.grid, make_full_region(get_grid_shape(fragments.grid))):
-        regions = [whole]
-        for axis in fragments.face_axes:
+def _plan_segments(fragments: _Fragments) -> tuple[list[list[Segment]], int]:
+    """Return the segments of each fragment, of which the first has all its values, and the page count."""
+    wholes = [
+        part for _, part in split_region(fragments.grid, make_full_region(get_grid_shape(fragments.grid)))
+    ]
+    regions = list(enumerate(wholes))
+    for axis, is_last in product(fragments.face_axes, (False, True)):
+        for index, whole in enumerate(wholes):
             start, stop = whole[axis]
             if width := get_face_width(stop - start):
-                regions.append(replace_range(whole, axis, start, start + width))
-                regions.append(replace_range(whole, axis, stop - width, stop))
-        segments = []
-        for region in regions:
-            row_bytes = fragments.itemsize * prod(get_region_shape(region)[1:])
-            page_rows = 1 if row_bytes >= MIN_PAGE_BYTES else SHARED_PAGE_BYTES // row_bytes
-            segments.append(Segment(region, page_count, row_bytes, page_rows))
-            page_count = segments[-1].stop_page
-        result.append(segments)
-    return result
+                first = stop - width if is_last else start
+                regions.append((index, replace_range(whole, axis, first, first + width)))
+    result, page_count = [list[Segment]() for _ in wholes], 0
+    for index, region in regions:
+        row_bytes = fragments.itemsize * prod(get_region_shape(region)[1:])
+        page_rows = 1 if row_bytes >= MIN_PAGE_BYTES else SHARED_PAGE_BYTES // row_bytes
+        result[index].append(segment := Segment(region, page_count, row_bytes, page_rows))
+        page_count = segment.stop_page
+    return result, page_count
 
 
 def _plan_reads(fragments: _Fragments, region: Region, row_data: bytes | None) -> list[PageRead]:
@@ -169,7 +174,7 @@ def _plan_reads(fragments: _Fragments, region: Region, row_data: bytes | None) -
 
     row_data has the selected rows as int64 values, relative to region.
     """
-    reads, all_segments = [], _plan_segments(fragments)
+    reads, all_segments = [], _plan_segments(fragments)[0]
     rows = None if row_data is None else np.frombuffer(row_data, np.int64) + region[0][0]
     for index, part in split_region(fragments.grid, region):
         whole, *faces = all_segments[index]

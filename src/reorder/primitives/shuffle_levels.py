@@ -42,11 +42,11 @@ def plan_shuffle(
     objects = get_output_blocks(loop, axes, expression.shape)
     max_fan_out = max(MIN_FAN_OUT, get_tile_elements(objects) * itemsize // min_range_bytes)
     level_count = ceil(log(count_fan_out(objects, ranges), max_fan_out) - 1e-9)
-    if get_tile_elements(ranges) * itemsize > cluster.executor_bytes // 2:
-        level_count = 1  # A streaming task reads such a range in pieces, but a merge would hold it whole.
     levels = []
     for remaining_count in range(level_count, 1, -1):
         levels.append(objects := _interpolate_grids(objects, ranges, 1 / remaining_count))
+    # A streaming task reads a larger range in pieces, but a merge holds its object whole.
+    levels = [item for item in levels if get_tile_elements(item) * itemsize <= cluster.executor_bytes // 2]
     return ShufflePlan(loop, [*levels, ranges])
 
 
