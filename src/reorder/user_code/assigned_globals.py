@@ -30,7 +30,7 @@ from reorder.user_code.cached_values import (
     read_cached_result,
     read_cached_tables,
 )
-from reorder.user_code.change_detection import ChangeDetector
+from reorder.user_code.change_detection import ValueWatch, pause_collection
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.code_pickling import LOCK_CONSTRUCTORS, pickle_with_modules
 from reorder.user_code.fresh_import import find_fresh_state
@@ -59,7 +59,7 @@ from reorder.user_code.package_code import (
     is_written_by_package,
     is_written_only_by_setters,
 )
-from reorder.user_code.package_scope import STATELESS_PACKAGES, is_inspected_module
+from reorder.user_code.package_scope import STATELESS_PACKAGES, count_inspected_modules, is_inspected_module
 from reorder.user_code.package_state import SUBCLASSES_ATTRIBUTE, ContextValue, resolve_path
 from reorder.user_code.platform_patches import get_platform_watch
 from reorder.user_code.reachability import ReachableState
@@ -150,8 +150,9 @@ def _is_cache(change: Change) -> bool:
 class _Scope:
     """The globals that a function can use, and their changes at one moment."""
 
+    @pause_collection()
     def __init__(self, module_names: tuple[str, ...], names: tuple[str, ...], setups: Setups) -> None:
-        reachable, self._detector = ReachableState(module_names, names), ChangeDetector()
+        reachable = ReachableState(module_names, names)
         objects = reachable.find_new_objects()
         getters = [(value, site) for value, _, site in objects if is_cached_getter(value)]
         self._results = [(getter, read_cached_result(getter)) for getter, _ in getters]
@@ -183,16 +184,12 @@ class _Scope:
             for value, _, _ in objects
             if issubclass(type(value), type) and get_package_name(str(value.__module__)) in packages
         ]
-        for value, members, _ in objects:
-            self._detector.watch_object(value, members is not None, True)
-            for member in (members or {}).values():
-                if type(member) in WEAK_DICTIONARY_TYPES:
-                    self._detector.watch_object(member.data, True, True)
+        self._watch = ValueWatch(item[:2] for item in objects)
         first_names = sorted(
             {get_package_name(name) if is_inspected_module(name) else name for name in module_names}
         )
         self._fresh = find_fresh_state(first_names, reachable.globals, setups)
-        self._variables, self._module_count = self._fresh.read_variables(), len(sys.modules)
+        self._imports = self._describe_imports()
         comparison = PackageComparison(self._fresh, reachable)
         self._paths = {id(value): path for path, value in comparison.counterparts.values()}
         comparison.changes += [
@@ -210,16 +207,16 @@ class _Scope:
             _pickle_assignments(lasting), (b"", b""), variables, named.union(variables)
         )
 
+    def _describe_imports(self) -> object:
+        return self._fresh.read_variables(), count_inspected_modules(len(sys.modules))
+
     def is_current(self) -> bool:
         """Once this has returned False, the scope must not be used again."""
-        has_same_imports = (self._variables, self._module_count) == (
-            self._fresh.read_variables(),
-            len(sys.modules),
-        )
+        has_same_imports = self._imports == self._describe_imports()
         has_same_results = all(read_cached_result(getter) is value for getter, value in self._results)
         has_same_results &= all(_read_cache_size(function) == size for function, size in self._cache_sizes)
         has_same_code = all(map(is_, map(_get_code, self._functions), self._codes))
-        return has_same_imports and has_same_results and has_same_code and not self._detector.take_changes()
+        return has_same_imports and has_same_results and has_same_code and not self._watch.has_changed()
 
     def list_subclass_assignments(self) -> list[tuple[Any, ...]]:
         """A package that finds its plugins through __subclasses__ must find the program's classes too."""

@@ -1,15 +1,42 @@
 """Finds which of many watched objects have changed."""
 
 import gc
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from itertools import chain, islice
 from operator import is_
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from reorder.user_code.object_graph import IMMUTABLE_TYPES, Marker, get_attribute_dictionary, get_slots
-from reorder.user_code.value_identity import compute_value_digest
+from reorder.user_code.object_graph import (
+    IMMUTABLE_TYPES,
+    SCALAR_TYPES,
+    WEAK_DICTIONARY_TYPES,
+    Marker,
+    Members,
+    get_attribute_dictionary,
+    get_slots,
+    is_code,
+    read_members,
+)
+from reorder.user_code.value_identity import compute_value_digest, identify_value
 
 _WATCH_GROUP_SIZE = 128
+MAX_ACCEPTED_COPIES = 10_000
+"""A ValueWatch keeps them alive."""
+
+
+@contextmanager
+def pause_collection() -> Iterator[None]:
+    """Watching a large package allocates enough containers for several full collections, which free none."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 class _Group(NamedTuple):
@@ -75,3 +102,77 @@ class ChangeDetector:
                 entry[2] = digest
                 labels.append(entry[0])
         return labels
+
+
+class _Snapshot(NamedTuple):
+    value: object
+    value_type: type
+    members: Members
+
+
+class ValueWatch:
+    """Like a ChangeDetector, but a member that only its owner holds may be replaced by an equal copy.
+
+    pint, for example, replaces entries of its caches in each conversion.
+    """
+
+    def __init__(self, objects: Iterable[tuple[Any, Members | None]]) -> None:
+        self._detector = ChangeDetector()
+        self._snapshots: dict[int, _Snapshot] = {}
+        self._reference_counts = Counter[int]()
+        for value, members in objects:
+            self._watch_object(value, members)
+        self._max_count = len(self._snapshots) + MAX_ACCEPTED_COPIES
+
+    def _watch_object(self, value: Any, members: Members | None) -> None:
+        self._detector.watch_object(value, members is not None, value)
+        if members is not None:
+            self._snapshots[id(value)] = _Snapshot(value, type(value), members)
+            self._reference_counts.update(map(id, members.values()))
+            self._reference_counts.update(id(key[0]) for key in members if type(key) is tuple)
+        for member in (members or {}).values():
+            if type(member) in WEAK_DICTIONARY_TYPES:
+                self._detector.watch_object(member.data, True, member.data)
+
+    def has_changed(self) -> bool:
+        """Once this has returned True, the watch must not be used again."""
+        for owner in self._detector.take_changes():
+            if is_code(owner) or id(owner) not in self._snapshots or len(self._snapshots) > self._max_count:
+                return True
+            (_, owner_type, old), new = self._snapshots[id(owner)], read_members(owner)
+            if type(owner) is not owner_type or new is None or not self._accept_members(old, new):
+                return True
+            if not (copies := [new[key] for key in new if new[key] is not old[key]]):
+                return True  # The change is not one of the members.
+            self._snapshots[id(owner)] = _Snapshot(owner, owner_type, new)
+            self._reference_counts.update(map(id, copies))
+        return False
+
+    def _accept_members(self, old: Members, new: Members) -> bool:
+        keys = [[key[0] if type(key) is tuple else key for key in members] for members in (old, new)]
+        return (
+            list(old) == list(new)
+            and all(map(_is_same_value, *keys))
+            and all(map(self._accept_copy, old.values(), new.values()))
+        )
+
+    def _accept_copy(self, old: Any, new: Any) -> bool:
+        """The digests cover the state of a compiled base class."""
+        if _is_same_value(old, new):
+            return True
+        is_unshared = self._reference_counts[id(old)] == 1 and not self._reference_counts[id(new)]
+        if not is_unshared or is_code(old) or id(old) not in self._snapshots or id(new) in self._snapshots:
+            return False
+        digest, members = compute_value_digest(old), read_members(new)
+        if type(new) is not type(old) or members is None or not digest or digest != compute_value_digest(new):
+            return False
+        self._snapshots[id(new)] = _Snapshot(new, type(new), members)  # This refuses a cycle.
+        is_equal = self._accept_members(self._snapshots[id(old)].members, members)
+        self._watch_object(new, members)
+        return is_equal
+
+
+def _is_same_value(first: object, second: object) -> bool:
+    if first is second or type(first) is not type(second) or type(first) not in SCALAR_TYPES:
+        return first is second
+    return identify_value(first) == identify_value(second)

@@ -13,6 +13,7 @@ from contextlib import suppress
 from functools import lru_cache
 from importlib.machinery import EXTENSION_SUFFIXES
 from itertools import islice
+from os import stat  # An executor replaces os.stat with a slower function that records the path.
 from types import ModuleType
 
 from xxhash import xxh3_128
@@ -73,7 +74,7 @@ class _FileWatch:
 
     def _read_status(self) -> tuple[tuple[int, ...], int, int]:
         try:
-            status = os.stat(self._path)
+            status = stat(self._path)
         except OSError:
             return (), 0, 0
         return (status.st_ino, status.st_size, status.st_mtime_ns), status.st_nlink, status.st_ctime_ns
@@ -131,6 +132,7 @@ class InstalledCode:
             variables.get(name, own_value := os.environb.get(name)) != settings.variables.get(name, own_value)
             for package_name in packages
             if (variables := self._import_variables.get(package_name)) is not None
+            and variables != settings.variables
             for name in settings.import_variables
         )
 
@@ -172,7 +174,7 @@ def _iterate_package_files(package_name: str) -> Iterator[tuple[str, int, int]]:
             paths += [os.path.join(directory, name) for name in names]
     for path in paths:
         with suppress(OSError):
-            status = os.stat(path)
+            status = stat(path)
             yield os.path.basename(path), status.st_size, status.st_mtime_ns
 
 

@@ -2,6 +2,7 @@
 
 import re
 import sys
+from collections import defaultdict
 from collections.abc import Iterable
 from functools import lru_cache
 from types import FunctionType, ModuleType
@@ -49,6 +50,12 @@ def is_inspected_module(module_name: object) -> bool:
     return package_name not in _PLATFORM_PACKAGES and is_installed_module(package_name)
 
 
+@lru_cache(maxsize=1)
+def count_inspected_modules(_module_count: int) -> int:
+    """Pass len(sys.modules)."""
+    return sum(map(is_inspected_module, list(sys.modules)))
+
+
 def list_imported_modules(package_names: Iterable[str]) -> list[str]:
     """Return the modules in the order in which their imports ended. An alias in sys.modules is left out."""
     packages = set(package_names)
@@ -84,11 +91,19 @@ def find_dependencies(package_names: Iterable[str], follows_platform: bool) -> s
     return found
 
 
+@lru_cache(maxsize=1)
+def _group_imported_modules(_module_count: int, _last_name: str) -> dict[str, list[str]]:
+    groups = defaultdict(list)
+    for name in list_imported_modules(map(get_package_name, list(sys.modules))):
+        groups[get_package_name(name)].append(name)
+    return groups
+
+
 @lru_cache(maxsize=1024)
-def _find_imported_packages(package_name: str, _spec_id: int, _module_count: int) -> frozenset[str]:
+def _find_imported_packages(package_name: str, _spec_id: int, module_count: int) -> frozenset[str]:
     names = set[str]()
-    for name in list_imported_modules([package_name]):
-        names |= _find_module_imports(name, id(get_module_spec(name)))
+    for name in _group_imported_modules(module_count, list(sys.modules)[-1]).get(package_name, ()):
+        names |= _find_module_imports(name, id(get_module_spec(name))) if name in sys.modules else set()
     return frozenset(names) - STATELESS_PACKAGES - sys.stdlib_module_names
 
 
@@ -105,6 +120,7 @@ def _find_module_imports(module_name: str, _spec_id: int) -> frozenset[str]:
     # The globals show neither the import of a constant nor one inside a function.
     filename = get_filename(module)
     if is_inspected_module(module_name) and filename.endswith(".py") and (source := read_source(filename)):
-        for groups in _IMPORT_STATEMENT.findall(source.text):
+        lines = [line for line in re.sub(r"\(\s+", "(", source.text).split("\n") if "import" in line]
+        for groups in _IMPORT_STATEMENT.findall("\n".join(lines)):
             names.update(item.split()[0] for item in "".join(groups).split(",") if item.strip())
     return frozenset(map(get_package_name, names))

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from reorder.user_code.change_detection import ChangeDetector
+from reorder.user_code.change_detection import ChangeDetector, pause_collection
 from reorder.user_code.object_graph import (
     CACHED_FUNCTION_TYPE,
     Key,
@@ -91,7 +91,9 @@ class ScopeWatch:
         try:
             yield
         finally:
+            object_count = self._object_count
             self._accept_members(self._detector.take_changes(), before)
+            self._max_object_count += 2 * (self._object_count - object_count)
 
     def _accept_members(self, objects: list[WatchedObject], before: dict[WatchedObject, Members]) -> None:
         """Of an object in before, accept only the changes since it had those members."""
@@ -115,6 +117,7 @@ class ScopeWatch:
             self._module_count = len(sys.modules)
             self._add_values(values)
 
+    @pause_collection()
     def _add_values(self, values: list[tuple[Any, Site]]) -> None:
         for value, members, site in self._reachable.find_new_objects(*values):
             self._object_count += 1 + (value.nbytes // BYTES_PER_OBJECT if type(value) is np.ndarray else 0)
