@@ -7,12 +7,16 @@ import numpy as np
 import pytest
 
 import reorder as ro
+from reorder.driver.runahead import controller, predictor
 from tests.capacity_support import SERIES_CHUNKS, VALUES, open_archive
-from tests.scratch_support import connect_with_scratch, list_scratch_arrays
+from tests.scratch_support import assert_single_decoding, connect_with_scratch, list_scratch_arrays
 
 
 @pytest.fixture
-def client(shared_cluster, tmp_path):
+def client(shared_cluster, tmp_path, monkeypatch):
+    """No time limit ends the search for siblings on a loaded host."""
+    for module in (controller, predictor):
+        monkeypatch.setattr(module, "LOOKAHEAD_SECONDS", 60.0)
     with connect_with_scratch(shared_cluster, tmp_path, 0.4) as client:
         yield client
 
@@ -106,3 +110,28 @@ def test_loop_at_the_end_of_a_cell_writes_only_its_last_result(client, series, t
     client.sync()
     assert count_saved_passes(client) == 2
     np.testing.assert_array_equal(series, -VALUES)
+
+
+def test_result_that_one_reduction_uses_is_not_written(client, tmp_path):
+    mean = open_archive(tmp_path).map_blocks(np.negative, dtype=float).mean()
+    np.testing.assert_allclose(mean, -VALUES.mean())
+    assert count_saved_passes(client) == 1 and not list(tmp_path.glob("scratch/*/*/*"))
+    assert_single_decoding(client, tmp_path)
+
+
+def test_result_that_the_program_keeps_is_written(client, tmp_path):
+    negated = open_archive(tmp_path).map_blocks(np.negative, dtype=float)
+    mean = negated.mean()
+    np.testing.assert_allclose(mean, -VALUES.mean())
+    np.testing.assert_array_equal(negated, -VALUES)
+    assert len(list_scratch_arrays(tmp_path)) == 1
+    assert_single_decoding(client, tmp_path)
+
+
+def test_error_in_a_result_that_one_reduction_uses_is_raised_by_its_function(client, tmp_path):
+    def reject_last_map(tile, block_id):
+        return tile / {0: 1}[block_id[0] // 11]
+
+    with pytest.raises(KeyError) as raised:
+        open_archive(tmp_path).map_blocks(reject_last_map, dtype=float).mean()
+    assert ro.get_fault(raised.value).operation == "map_blocks"

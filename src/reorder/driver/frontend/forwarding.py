@@ -33,6 +33,7 @@ from reorder.driver.frontend.forwarding_plan import (
     assemble_producer_results,
     make_launch_plan,
 )
+from reorder.driver.frontend.passes import count_shared_bytes
 from reorder.driver.frontend.registers import FORWARDED_PREFIX
 from reorder.driver.frontend.result_cache import ResultCache
 from reorder.driver.frontend.sibling_plan import SiblingFilter, SiblingPass, find_scan, plan_sibling_pass
@@ -113,7 +114,8 @@ class Forwarder:
         self._lookahead_registers: list[list[ref[Register]]] = []
         """In the fork: the results of each producer so far."""
         self._lookahead_digests: list[Version] = []
-        self._is_sending = False
+        self._awaits_drops = self._has_consumer = self._is_sending = False
+        """In the fork. With _awaits_drops it continues after the consumer, up to the next fallible launch."""
         self._sibling_filter: SiblingFilter | None = None
         """In the fork that looks for the siblings of a reduction."""
         self.exported_origin: Origin | None = None
@@ -236,6 +238,7 @@ class Forwarder:
         queue.flush_batch()
         messages = queue.runahead.look_ahead()
         if queue.is_predicting:
+            self._awaits_drops = launch.origin is self.exported_origin
             self._continue_lookahead(launch, plan)
             return True
         plans = [plan, *map(_decode_plan, messages[1:])]
@@ -249,18 +252,18 @@ class Forwarder:
     def _continue_lookahead(self, launch: Launch, plan: LaunchPlan | None) -> None:
         """In the fork: send plan, and end unless a later launch may still consume it."""
         queue = self._session.queue
-        assert queue.runahead is not None
-        if plan is not None:
-            self._send_plan(plan)
-            self._lookahead_digests += [stage.outputs[0].version for stage in plan.stages if stage.digested]
-        # The last step of a loop of x = f(x) drops its input after the last launch.
-        self._lookahead_registers.append(
-            [
-                ref(register, lambda _: self._send_plan(LaunchPlan([], [], {}, [])))
-                for register, _ in launch.writes
-            ]
-        )
-        if plan is None or plan.digest_stage is None or len(self._lookahead_registers) == MAX_PRODUCERS:
+        if plan is None or self._has_consumer:
+            queue.stop_runahead("sync point")
+            return
+        self._send_plan(plan)
+        if stage := plan.digest_stage:
+            self._lookahead_digests.append(stage.outputs[0].version)
+            # In x = f(x) and in f(x).mean(), a result is dropped after the launch that reads it.
+            update = LaunchPlan([], [], {}, [])
+            references = [ref(register, lambda _: self._send_plan(update)) for register, _ in launch.writes]
+            self._lookahead_registers.append(references)
+        self._has_consumer = stage is None
+        if (self._has_consumer and not self._awaits_drops) or len(self._lookahead_registers) == MAX_PRODUCERS:
             queue.stop_runahead("sync point")
         queue.add_safe_launch(launch.origin, launch.writes, LogRecord(launch.origin, (), ()))
 
@@ -344,11 +347,7 @@ class Forwarder:
         """Return the result of each of plans that the pass has computed."""
         session, results = self._session, list[_Result | None]([None] * len(plans))
         is_exported = origin is self.exported_origin
-        if (
-            not is_exported
-            and len(plans) > len(first_runs)
-            and 2 * count_peak_bytes(plans[-1].stages) > session.get_free_bytes()
-        ):
+        if len(plans) > len(first_runs) and 2 * count_peak_bytes(plans[-1].stages) > session.get_free_bytes():
             plans = plans[:-1]
         pending = {
             output.version
@@ -360,7 +359,11 @@ class Forwarder:
         live.update(version for plan in plans[:1] for item in plan.results for version in get_versions(item))
         live -= pending | {output.version for stage in plans[0].stages for output in stage.outputs}
         planner = ForwardingPlanner(plans, first_runs, live, session.allocate_temporary_serial)
-        forwarded = planner.plan_export(dead_indices) if is_exported else planner.plan_pass(is_writer)
+        is_dropped = all(index in dead_indices for index in range(len(first_runs)))
+        forwarded = planner.plan_pass(is_writer) if is_dropped or not is_exported else None
+        is_exported &= not (forwarded and _is_single_use(forwarded, len(first_runs)))
+        if is_exported:
+            forwarded = planner.plan_export(dead_indices)
         if forwarded is None or any(
             _identify_call(plans[index]) in self._failed_calls for index in forwarded.producers.values()
         ):
@@ -482,6 +485,12 @@ class Forwarder:
         """Plan to queue the output in the step that adopts result, so that an interrupt cannot lose it."""
         outputs = [(record.stages[0], TaskOutput(FIRST_TASK_KEY, *item)) for item in result.outputs]
         return (self._session.queue.output_release.outputs.extend, outputs)
+
+
+def _is_single_use(forwarded: ForwardedPass, producer_count: int) -> bool:
+    """Return whether the consumer runs each producer once per tile, so that storing them gains nothing."""
+    is_complete = forwarded.has_results and len(forwarded.producers) == producer_count
+    return is_complete and not count_shared_bytes(forwarded.consumer.stages)
 
 
 def _identify_call(plan: LaunchPlan) -> int:
