@@ -27,6 +27,7 @@
 ## Limits
 
 - Nothing else runs during a refill, and it reads the lost blocks of all live arrays, whether or not the program uses them.
+- The blocks must fit. With two of four nodes left, an array of 59% of the earlier capacity was refilled, and one of 77% was not.
 - One damaged object ends the refill of its array from that source, also for the lost blocks that had not been read.
 - A checkpoint of a part of an array refills nothing, and no hold keeps a checkpoint for a refill.
 
@@ -34,4 +35,6 @@
 
 `tests/faults/test_refill.py` kills both holders of a shard among four hosts during a loop of launches, in both modes. `tests/simulation/test_refill.py`
 restarts three or all of six nodes with empty disks, up to six times per seed and also during a refill, and checks values, repair and leaks.
+In 23 further runs, four random hosts of eight died during a loop of functions, xarray arithmetic, rechunks and `to_zarr` on 60 MB. All gave NumPy's values
+without an error, 18 of them by a refill. The slowest step took 0.4 to 1.5 s in those, against up to 0.3 s without a fault (three cores of a loaded host).
 The random programs of `tests.simulation.system` write no checkpoint.

@@ -1,6 +1,7 @@
 """Half of the hosts die after a checkpoint, and the arrays that the program holds still read correctly."""
 
 import re
+import shutil
 import sys
 from pathlib import Path
 
@@ -9,6 +10,9 @@ import pytest
 import xarray as xr
 
 import reorder as ro
+from tests.capacity_support import SERIES_CHUNKS, open_archive
+from tests.capacity_support import VALUES as ARCHIVE_VALUES
+from tests.scratch_support import connect_with_scratch, list_scratch_arrays
 from tests.support import wait_until
 
 pytestmark = pytest.mark.long
@@ -81,3 +85,18 @@ def test_error_names_the_slices_that_the_checkpoint_lacks(tmp_path, caplog):
         np.testing.assert_array_equal(intact.compute(), VALUES)
         (tmp_path / "moved").rename(tmp_path / "first")
         np.testing.assert_array_equal(unreadable.compute(), -VALUES)
+
+
+def test_stored_selection_of_an_array_in_scratch_is_refilled(tmp_path):
+    with start_cluster() as cluster, connect_with_scratch(cluster, tmp_path) as client:
+        series = open_archive(tmp_path).rechunk(SERIES_CHUNKS)
+        assert list_scratch_arrays(tmp_path)
+        selection = series[-3:].persist()
+        client.sync()
+        version, view = selection.get_expression().version, client.session.channel.view
+        shutil.rmtree(tmp_path / "archive")
+        cluster.launcher.kill_servers(
+            [view.members[index].node_id for index in view.get_block_shard(version, 0).holders]
+        )
+        np.testing.assert_array_equal(selection.compute(), ARCHIVE_VALUES[-3:])
+        assert client.get_stats()["refills"]

@@ -45,3 +45,16 @@ def test_other_writer_takes_the_number(client, url, options, tmp_path):
     assert client.checkpoint(url, {"writer": "this"}, storage_options=options).number == 2
     writers = [ro.restore(url, number, storage_options=options)["writer"] for number in (1, 2)]
     assert writers == ["other", "this"]
+
+
+@pytest.mark.long
+def test_lost_blocks_are_refilled_with_the_credentials_of_the_checkpoint(url, options):
+    with (
+        ro.LocalCluster(2, "256MiB", executors_per_node=1, replicas=1) as cluster,
+        ro.connect(cluster) as client,
+    ):
+        array = ro.asarray(VALUES, chunks=(16, -1)).persist()
+        client.checkpoint(url, {"a": array}, storage_options=options)
+        cluster.kill_node(0)
+        np.testing.assert_array_equal(array.compute(), VALUES)
+        assert client.get_stats()["refills"]
