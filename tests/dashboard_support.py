@@ -63,7 +63,7 @@ def build_large_summary(client, cluster, node_count):
         for index in range(node_count // 50)
     ]
     snapshot = snapshot._replace(
-        view=replace(snapshot.view, members=tuple(members)),
+        members=tuple(members),
         epochs=[EpochEvent(snapshot.time, f"evicted {lost.node_id} (connection closed)", [lost], 0)],
     )
     table = JobTable([*jobs, Job("4200", 50, now, state="PENDING", reason="Priority")])

@@ -44,7 +44,7 @@ from reorder.driver.frontend.session import (
     get_session,
     resolve_session,
 )
-from reorder.driver.frontend.setup_registration import register_setup
+from reorder.driver.frontend.setup_registration import defer_setup, register_setup
 from reorder.driver.frontend.views import decode_views
 from reorder.driver.launch import Register
 from reorder.driver.runahead.controller import RunaheadController
@@ -123,7 +123,9 @@ class Client:
         self._settings = settings
         self._session: Session | None = None
         self._checkpointer: Any = None
-        self._attach_lock = threading.Lock()
+        self._history = SessionHistory()
+        self._deferred_setups: list[Callable[[Session], None]] = []
+        self._attach_lock = threading.RLock()
         self._is_closed = self._is_reused = False
         self._owning_blocks: list[bool] = []
         """For each open `with` block, whether leaving it closes the client."""
@@ -172,7 +174,6 @@ class Client:
             )
             job_monitor = JobMonitor(self.address, self._connection, session.channel, session.waiter)
             session.waiter.check_cluster = job_monitor.check_jobs
-            self._history = SessionHistory()
             backend.post_call(self._history.attach_to_core, backend.core)
             if self._settings.runahead:
                 session.runahead = RunaheadController(session)
@@ -186,9 +187,15 @@ class Client:
                 self._checkpointer = module.Checkpointer(session, self.address, self._connection)
                 resources.callback(self._checkpointer.stop_thread)
             self._resources.enter_context(resources.pop_all())
-        resolve_session(self._get_session, session)
-        self._session = session
-        self._apply_settings(self._settings)
+        with (
+            session.lock,
+            ExitStack() as setups,
+        ):  # Each runs before any launch, also if an earlier one raises.
+            resolve_session(self._get_session, session)
+            self._session = session
+            self._apply_settings(self._settings)
+            while self._deferred_setups:
+                setups.callback(self._deferred_setups.pop(), session)
         if orphan_count := len(session.registers.orphans):
             _logger.warning(
                 "An earlier client left %d array%s on this cluster. client.recover_arrays() returns them, "
@@ -279,6 +286,10 @@ class Client:
 
         Use it for state that does not travel with a function. If it raises, it is not registered.
         """
+        with self._attach_lock:
+            if self._session is None and not self._is_closed and is_unscaled_batch_cluster(self.address):
+                self._deferred_setups.append(defer_setup(function, self._resources))
+                return
         register_setup(self.session, function, self._resources)
 
     def cancel(self) -> Fault | None:
@@ -305,7 +316,11 @@ class Client:
         # Imported here so that a client that never opens it does not import an HTTP server.
         service = importlib.import_module("reorder.dashboard.service")
         dashboard: Dashboard = service.Dashboard(
-            self.session, self._history, self._connection, Path(self.address)
+            lambda: self._session,
+            self._history,
+            self._connection,
+            Path(self.address),
+            self._settings.dashboard_address,
         )
         self._resources.callback(dashboard.close)
         return dashboard
@@ -313,6 +328,8 @@ class Client:
     @property
     def dashboard_link(self) -> str:
         """The URL of the live dashboard, with its token. The first access starts the server."""
+        if self._is_closed:
+            raise ClusterError("the client is closed")
         return self._dashboard.get_link()
 
     def write_report(self, path: str | os.PathLike[str]) -> None:

@@ -1,6 +1,7 @@
 """SlurmCluster and PBSCluster, on stubs of the schedulers' commands."""
 
 import ctypes
+import json
 import os
 import re
 import signal
@@ -10,7 +11,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
+from urllib.request import urlopen
 
 import numpy as np
 import pytest
@@ -92,6 +95,28 @@ def test_client_connects_before_the_cluster_is_scaled(start_cluster):
         assert client.mode == "deferred"
     with pytest.raises(ro.ClusterError, match="no client is connected"):
         make_array()
+
+
+def test_dashboard_and_setups_are_available_before_scale(start_cluster, tmp_path):
+    def fetch_state():
+        with urlopen(link + "summary.json") as response:
+            return json.load(response)["state"]
+
+    def fail_in_executors(client_pid):
+        assert os.getpid() == client_pid, "no license"
+
+    cluster = start_cluster()
+    with ro.connect(cluster) as client:
+        link = client.dashboard_link
+        client.register_setup(partial(fail_in_executors, os.getpid()))
+        client.register_setup(lambda: (tmp_path / f"setup-{os.getpid()}").touch())
+        assert fetch_state() == "not attached" and (tmp_path / f"setup-{os.getpid()}").exists()
+        cluster.scale(2)
+        with pytest.raises(AssertionError, match="no license"):
+            make_array()
+        assert all((tmp_path / f"setup-{pid}").exists() for pid in ro.map(lambda _: os.getpid(), range(4)))
+        wait_until(lambda: fetch_state() == "idle")
+        assert client.dashboard_link == link
 
 
 @pytest.mark.parametrize("method_name", ["to_netcdf", "to_zarr"])

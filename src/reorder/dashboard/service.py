@@ -3,6 +3,7 @@
 import json
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from reorder.dashboard.history import SessionHistory
@@ -26,9 +27,15 @@ LIVE_STATUS_TIMEOUT, REPORT_STATUS_TIMEOUT = 0.3, 3.0
 
 class Dashboard:
     def __init__(
-        self, session: Session, history: SessionHistory, connection: ConnectionInfo, connection_file: Path
+        self,
+        find_session: Callable[[], Session | None],
+        history: SessionHistory,
+        connection: ConnectionInfo,
+        connection_file: Path,
+        address: str | None,
     ) -> None:
-        self._session = session
+        """find_session returns None until the client has attached. address is that of the server."""
+        self._find_session, self._address = find_session, address
         self._history = history
         self._status = StatusSource(connection)
         self._connection_file = connection_file
@@ -40,14 +47,15 @@ class Dashboard:
 
     def get_link(self) -> str:
         """The first call starts the server."""
-        self._session.check_open()
+        if session := self._find_session():
+            session.check_open()
         if self._server is None:
-            self._server = DashboardServer(self._session.settings.dashboard_address, self._encode_summary)
+            self._server = DashboardServer(self._address, self._encode_summary)
         return self._server.format_link()
 
     def write_report(self, path: Path) -> None:
-        if not self._session.is_closed:
-            self._session.check_open()  # It raises in a fork, which has no I/O thread.
+        if (session := self._find_session()) and not session.is_closed:
+            session.check_open()  # It raises in a fork, which has no I/O thread.
         snapshot, status = self._collect_state(REPORT_STATUS_TIMEOUT)
         variables = summarize_variables(snapshot.values, find_variable_names())
         path.write_text(render_page(self._build_summary(snapshot, status, variables)), "utf-8")
@@ -70,9 +78,10 @@ class Dashboard:
             return self._cached_summary
 
     def _collect_state(self, status_timeout: float) -> tuple[Snapshot, ClusterStatus | None]:
-        status = self._status.get_status(status_timeout) if self._session.is_usable else None
-        return take_snapshot(self._session, self._history), status
+        session = self._find_session()
+        status = self._status.get_status(status_timeout) if session is None or session.is_usable else None
+        return take_snapshot(session, self._history), status
 
     def _build_summary(self, snapshot: Snapshot, status: ClusterStatus | None, variables: Row) -> Row:
-        job_table = read_job_table(self._connection_file)
-        return build_summary(snapshot, status, job_table, list(self._session.faults), variables)
+        job_table, session = read_job_table(self._connection_file), self._find_session()
+        return build_summary(snapshot, status, job_table, list(session.faults) if session else [], variables)

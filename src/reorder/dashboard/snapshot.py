@@ -10,7 +10,7 @@ from reorder.driver.core.machine import DriverCore
 from reorder.driver.entry import Entry
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Origin, Value
-from reorder.protocol.cluster import View
+from reorder.protocol.cluster import Member
 
 TIMEOUT_SECONDS = 10.0
 MAX_SILENT_SECONDS = 1.5
@@ -19,7 +19,7 @@ MAX_SILENT_SECONDS = 1.5
 class Snapshot(NamedTuple):
     time: float
     state: str
-    view: View
+    members: tuple[Member, ...]
     window_entries: list[Entry]
     """They are not yet in profile."""
     prediction_count: int
@@ -34,8 +34,11 @@ class Snapshot(NamedTuple):
     checkpoint_error: str = ""
 
 
-def take_snapshot(session: Session, history: SessionHistory) -> Snapshot:
-    """Raise TimeoutError if the I/O thread does not answer."""
+def take_snapshot(session: Session | None, history: SessionHistory) -> Snapshot:
+    """session is None until the client has attached. Raise TimeoutError if the I/O thread does not answer."""
+    if session is None:
+        profile = history.profile.copy_profile()
+        return Snapshot(time.monotonic(), "not attached", (), [], 0, False, {}, 0, {}, profile, [], [])
     return _take_core_snapshot(session, history)._replace(
         latest_checkpoint=session.waiter.latest_checkpoint, checkpoint_error=session.checkpoint_error
     )
@@ -61,7 +64,7 @@ def _copy_state(core: DriverCore, history: SessionHistory) -> Snapshot:
     return Snapshot(
         time.monotonic(),
         _describe_state(core),
-        window.dispatcher.view,
+        window.dispatcher.view.members,
         [copy(entry) for entry in window.get_entries() if entry.origin and entry.records],
         window.prediction_count,
         window.fault is not None,

@@ -58,12 +58,12 @@ def build_summary(
         "window": _limit_rows(_summarize_window(snapshot), MAX_WINDOW_ROWS),
         "lines": _summarize_lines(snapshot),
         "variables": variables,
-        "nodes": _summarize_nodes(snapshot.view.members, status),
+        "nodes": _summarize_nodes(snapshot.members, status),
         "faults": _summarize_faults(snapshot, faults),
         "events": _summarize_epochs(snapshot, status),
         "checkpoint": _truncate(snapshot.latest_checkpoint),
         "checkpoint_error": _truncate(snapshot.checkpoint_error),
-        "jobs": _summarize_jobs(snapshot.view.members, job_table),
+        "jobs": _summarize_jobs(snapshot.members, job_table),
     }
 
 

@@ -5,6 +5,7 @@ import secrets
 import sys
 from collections.abc import Callable
 from contextlib import ExitStack
+from functools import partial
 from typing import Any
 
 from msgspec import msgpack
@@ -22,42 +23,67 @@ from reorder.user_code.user_modules import is_user_module
 MAX_SETUP_BYTES = 1 << 20
 """Every launch that can fail carries the setups."""
 
+_Handles = list[tuple[tuple[str, ...], object]]
+"""Values of user_code.setups.setup_handles."""
+
 
 def register_setup(session: Session, function: Callable[[], object], resources: ExitStack) -> None:
     """resources is closed with the client."""
-    if not callable(function):
-        raise TypeError(f"function must be callable, not {type(function).__name__}")
     session.check_open()
     with session.lock:
         session.raise_thread_error()
         session.sync()  # No earlier launch is dispatched again once it has committed.
-        # The executors must start from the globals that the function has before its call.
-        data, manifest = pickle_with_modules(function)
-        label = f"{getattr(function, '__qualname__', type(function).__name__)} ({secrets.token_hex(8)})"
-        variables, directory = select_variables(manifest), get_working_directory()
-        setup = msgpack.encode(Setup(escape_surrogates(label), data, manifest.sources, variables, directory))
-        if len(setup) > MAX_SETUP_BYTES:
-            raise ValueError(
-                f"the setup function captures {len(setup):,} bytes, which exceeds "
-                f"MAX_SETUP_BYTES={MAX_SETUP_BYTES}. Let it load its data from a file"
-            )
-        names = ["__main__", *filter(is_user_module, list(sys.modules))]
-        old_members = index_members(modules := {name: sys.modules[name] for name in names})
-        function()
-        previous = registered_setups.get(session, ())
-        try:
-            setups = registered_setups[session] = (*previous, setup)
-            registries = map_items(
-                session, "register_setup", describe_unit_registry, range(session.cluster_shape.executor_count)
-            )
-        except BaseException:
-            registered_setups[session] = previous
-            raise
-        setup_unit_registries[setups] = registries[0]
-        resources.callback(setup_unit_registries.pop, setups)
-        for value, paths in _list_new_handles(old_members, index_members(modules)):
-            setup_handles[id(value)] = (label, *paths), value
-            resources.callback(setup_handles.pop, id(value))
+        setup, handles = _run_in_client(function)
+        _run_in_executors(setup, resources, session)
+        _add_handles(handles, resources)
+
+
+def defer_setup(function: Callable[[], object], resources: ExitStack) -> Callable[[Session], None]:
+    """Call function here. Return the rest of register_setup, which must precede the first launch."""
+    setup, handles = _run_in_client(function)
+    _add_handles(handles, resources)
+    return partial(_run_in_executors, setup, resources)
+
+
+def _run_in_client(function: Callable[[], object]) -> tuple[bytes, _Handles]:
+    """Return the encoded Setup, and the handles that function has created."""
+    if not callable(function):
+        raise TypeError(f"function must be callable, not {type(function).__name__}")
+    # The executors must start from the globals that the function has before its call.
+    data, manifest = pickle_with_modules(function)
+    label = f"{getattr(function, '__qualname__', type(function).__name__)} ({secrets.token_hex(8)})"
+    variables, directory = select_variables(manifest), get_working_directory()
+    setup = msgpack.encode(Setup(escape_surrogates(label), data, manifest.sources, variables, directory))
+    if len(setup) > MAX_SETUP_BYTES:
+        raise ValueError(
+            f"the setup function captures {len(setup):,} bytes, which exceeds "
+            f"MAX_SETUP_BYTES={MAX_SETUP_BYTES}. Let it load its data from a file"
+        )
+    names = ["__main__", *filter(is_user_module, list(sys.modules))]
+    old_members = index_members(modules := {name: sys.modules[name] for name in names})
+    function()
+    handles = _list_new_handles(old_members, index_members(modules))
+    return setup, [((label, *paths), value) for value, paths in handles]
+
+
+def _run_in_executors(setup: bytes, resources: ExitStack, session: Session) -> None:
+    previous = registered_setups.get(session, ())
+    try:
+        setups = registered_setups[session] = (*previous, setup)
+        registries = map_items(
+            session, "register_setup", describe_unit_registry, range(session.cluster_shape.executor_count)
+        )
+    except BaseException:
+        registered_setups[session] = previous
+        raise
+    setup_unit_registries[setups] = registries[0]
+    resources.callback(setup_unit_registries.pop, setups)
+
+
+def _add_handles(handles: _Handles, resources: ExitStack) -> None:
+    for location, value in handles:
+        setup_handles[id(value)] = location, value
+        resources.callback(setup_handles.pop, id(value))
 
 
 def _list_new_handles(old_members: dict[str, Any], members: dict[str, Any]) -> list[tuple[Any, list[str]]]:
