@@ -15,8 +15,9 @@ from tests.support import wait_until
 VALUES = np.arange(12 * 4096.0).reshape(12, 4096)
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def cluster():
+    """A host that kept killing executors over several tests would lose its shards."""
     with ro.LocalCluster(nodes=3, hosts=3, executors_per_node=1, memory_limit="256MiB") as cluster:
         yield cluster
 

@@ -67,6 +67,11 @@ class SimulatedBulk:
                 self._scheduler.call_later(RETRANSMIT_INTERVAL, self._run_read, read, deadline)
                 return
             error = TimeoutError()
+        elif killing_nodes := [
+            end for end in (process, owner.process) if end in self._cluster.transfer_killers
+        ]:
+            for end in killing_nodes:
+                end.machine.machine.health.record_failure(1.0)
         elif self._random.random() >= self.failure_probability:
             data = self._read_source(owner, read.source)
         if data is None or (self.open_reads[read] and self._random.random() < 0.5):

@@ -59,6 +59,8 @@ class SimulatedCluster:
         """The steps whose launches fail if they are run again."""
         self.loss_countdown = 0
         """The data message that takes this from 1 to 0 is lost, together with its connection."""
+        self.transfer_killers = set()
+        """The processes of the nodes on which every transfer process is killed."""
         self.backend = None
         self.nodes = {}
         self.drained_members = set()

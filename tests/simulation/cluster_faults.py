@@ -204,6 +204,15 @@ class FaultInjector:
             node.is_hang_killable = self._random.random() < 0.7
             self._call_later(duration, setattr, node, "hang_probability", 0)
 
+    def _kill_children_of_host(self):
+        """Executors and transfer processes. The scenario needs enough hosts for one to lose its shards."""
+        duration = self._random.uniform(0.5, 60)
+        for node in self._choose_host_nodes():
+            node.kill_probability = self._random.choice([0, 1])
+            self._cluster.transfer_killers.add(node.process)
+            self._call_later(duration, setattr, node, "kill_probability", 0)
+            self._call_later(duration, self._cluster.transfer_killers.discard, node.process)
+
     def _slow_host(self, nodes=None):
         duration = self._random.uniform(0.5, 20)
         for node in nodes or self._choose_host_nodes():

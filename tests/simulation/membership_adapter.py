@@ -1,11 +1,18 @@
 """The whole-system simulator's only access to the internals of the coordinators."""
 
-from reorder.coordinator import partner_graph, shard_map
+from reorder.coordinator import health, partner_graph, shard_map
 from reorder.coordinator.config import ClusterSettings
 from reorder.protocol.cluster import Member, get_software_versions
 
 FEW_PARTNER_CONSTANTS = ((shard_map, "MAX_UNLIMITED_HOST_COUNT", 2), (partner_graph, "MIN_PAIR_LIMIT", 0))
 """A few hosts then have the shard map of a large cluster."""
+EAGER_DEMOTION_CONSTANTS = (
+    (health, "MIN_FAILURE_SPAN", 0.5),
+    (health, "MIN_DEMOTION_SECONDS", 2.0),
+    (health, "MAX_DEMOTION_SECONDS", 8.0),
+    (health, "PROBE_INTERVAL", 0.5),
+    (health, "CONFIRMATION_COUNT", 1),
+)
 
 
 def make_cluster_settings(node_count):

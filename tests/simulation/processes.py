@@ -135,6 +135,14 @@ class SimulatedNode(_Shell):
         self._is_busy_tick_scheduled = False
         self.process.start(self, IDLE_TICK_INTERVAL)
 
+    def handle_tick(self, now):
+        link, health = self.machine.link, self.machine.health
+        if link.is_probe_requested:
+            link.is_probe_requested = False
+            health.record_probe(0.025 * self.slowdown)
+        link.set_metrics(self.machine.measure_health(now))
+        super().handle_tick(now)
+
     def _post_callback(self, callback, *arguments):
         delay = self._random.expovariate(1 / self._cluster.mean_disk_time)
         self.process.call_later(delay, self.run_callback, callback, *arguments)

@@ -8,7 +8,7 @@ from tests.simulation.driver_adapter import (
     FREQUENT_FUSION_CONSTANTS,
     get_replay_constants,
 )
-from tests.simulation.membership_adapter import FEW_PARTNER_CONSTANTS
+from tests.simulation.membership_adapter import EAGER_DEMOTION_CONSTANTS, FEW_PARTNER_CONSTANTS
 from tests.simulation.node_adapter import EAGER_BACKUP_CONSTANTS
 
 
@@ -69,8 +69,20 @@ _STRAGGLERS = Scenario(
     mean_task_time=0.02,
     constants=EAGER_BACKUP_CONSTANTS,
 )
+_UNHEALTHY_HOSTS = _STRAGGLERS._replace(
+    step_kinds=(*_STRAGGLERS.step_kinds, "upload", "save", "sync"),
+    fault_names=("hang_tasks_of_host", "slow_host", "kill_executors_of_host", "kill_children_of_host"),
+    constants=(*EAGER_BACKUP_CONSTANTS, *EAGER_DEMOTION_CONSTANTS),
+    node_count=6,
+    domain_count=3,
+)
 
 SCENARIOS = {
+    "unhealthy_hosts": _UNHEALTHY_HOSTS,
+    "unhealthy_hosts_with_crashes": _UNHEALTHY_HOSTS._replace(
+        profile=Profile.CRASHES,
+        fault_names=(*_UNHEALTHY_HOSTS.fault_names, "restart_node", "restart_coordinator", "drain_nodes"),
+    ),
     "stragglers": _STRAGGLERS,
     "stragglers_across_epochs": _STRAGGLERS._replace(
         profile=Profile.CRASHES,

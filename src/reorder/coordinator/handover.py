@@ -6,13 +6,15 @@ node waits until the driver is idle. A drain is two epochs:
 1. The node stays a member but holds no shard, and the new holders copy from it.
 2. Once they have every committed block that still exists, the node leaves and is told to stop.
 
-A node whose disk has failed or is full takes only the first step. A node gets its shards back if the cause of
-its drain ends or, unless it got SIGTERM, if fewer than replica_count other members remain.
+A node that is unhealthy, or whose disk has failed or is full, takes only the first step. A node gets its
+shards back if the cause of its drain ends or, unless it got SIGTERM, if fewer than replica_count other
+members remain.
 """
 
 from collections.abc import Mapping
 from math import inf
 
+from reorder.coordinator.health import HealthMonitor
 from reorder.coordinator.record import Record
 from reorder.coordinator.repair import RepairTracker
 from reorder.coordinator.session import PeerSession
@@ -54,6 +56,7 @@ class Handover:
         self._full_ids: set[str] = set()
         self._shortages = ShortageTracker(record, repair)
         self._shortage_deadline = 0.0
+        self.health = HealthMonitor(record)
         self._selected_ids: set[str] = set()
         """Members that should hold no shard."""
         self._leaving_ids: set[str] = set()
@@ -100,6 +103,7 @@ class Handover:
                 self.disk_errors.pop(node_id, None)
                 self._full_ids.discard(node_id)
         self._shortages.handle_epoch()
+        self.health.handle_epoch()
         self._members, self._request_time = dict(members), inf
         self._select_members(now)
         self._rebalance_deadline, self._balanced_shard_count = now + REBALANCE_INTERVAL, 0
@@ -149,8 +153,9 @@ class Handover:
         self._leaving_ids = node_ids if len(node_ids) <= max_count else set(self._stopping_ids)
         node_ids = self._leaving_ids | self.disk_errors.keys()
         self._selected_ids = node_ids if len(node_ids) <= max_count else self._leaving_ids
-        if len(node_ids := self._selected_ids | self._full_ids) <= max_count:
-            self._selected_ids = node_ids
+        for optional_ids in (self._full_ids, self.health.demoted_ids):
+            if len(node_ids := self._selected_ids | optional_ids) <= max_count:
+                self._selected_ids = node_ids
         requested_ids = self._selected_ids.difference(self._record.draining_ids)
         if not requested_ids <= self._requested_ids:
             self._last_request_time = now
@@ -159,6 +164,13 @@ class Handover:
             self._request_time = inf
         elif not self.requests_commit:
             self._request_commit(now)
+
+    def check_health(self, now: float) -> None:
+        demoted_ids = self.health.demoted_ids
+        unavailable_ids = self._leaving_ids.union(self._full_ids, self.disk_errors)
+        self.health.check_members(unavailable_ids, self._shortages.has_shortage(now), now)
+        if self.health.demoted_ids != demoted_ids:
+            self._select_members(now)
 
     def check_shortages(self, now: float) -> list[ShardRecord] | None:
         """Select the full members for a drain. Return a map if holders should change without one."""
@@ -185,9 +197,11 @@ class Handover:
         return [node_id for node_id in self._record.draining_ids if node_id not in self._selected_ids]
 
     def get_starting_ids(self, now: float) -> list[str]:
-        """Return the members whose shards should move now. A failed disk may be what delays the commit."""
+        """Return the members whose shards should move now. Their fault may be what delays the commit."""
         is_due = self._requested_ids and (
-            not self._requested_ids.isdisjoint(self._full_ids.union(self.disk_errors))
+            not self._requested_ids.isdisjoint(
+                self._full_ids.union(self.disk_errors, self.health.demoted_ids)
+            )
             or (
                 now - self._last_request_time >= DRAIN_DEBOUNCE
                 and (self._has_driver_committed(now) or self._is_committed_data_endangered())

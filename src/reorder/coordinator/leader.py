@@ -82,6 +82,7 @@ class Leader:
     def handle_tick(self, now: float) -> None:
         self._now = now
         self._membership.check_timeouts(now)
+        self._handover.check_health(now)
         if self._membership.needs_long_leases:
             self._propose(AllowLongLeases(self._record.epoch))
         self._propose_epoch()
@@ -202,6 +203,7 @@ class Leader:
                 self._record.get_position(),
                 log.history_id,
                 self._repair.is_stalled(self._now),
+                self._handover.health.requests_probe(peer),
             ),
         )
 
@@ -251,6 +253,8 @@ class Leader:
             return
         can_grant_lease = self._replica.log.commit_index >= self._lease_barrier_index
         lease_deadline = self._membership.grant_lease(peer, heartbeat, self._now) if can_grant_lease else -inf
+        if isinstance(heartbeat, NodeHeartbeat) and self._membership.is_member(heartbeat.member):
+            self._handover.health.handle_heartbeat(heartbeat, self._now)  # It may end a request for a probe.
         self._send_contact(peer, lease_deadline=lease_deadline)
         self._views.handle_heartbeat(peer, heartbeat, self._now)
         if not isinstance(heartbeat, NodeHeartbeat):

@@ -161,6 +161,9 @@ class ShortageTracker:
     def has_blocked_members(self, now: float) -> bool:
         return bool(self._get_blocked_members(now))
 
+    def has_shortage(self, now: float) -> bool:
+        return bool(self._full_times) or self.has_blocked_members(now)
+
     def plan_relief(self, unavailable_ids: Container[str], now: float) -> list[ShardRecord] | None:
         """Return a map that moves shards from the members whose repair has reached their disk_limit."""
         record = self._record

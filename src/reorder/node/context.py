@@ -2,13 +2,15 @@
 
 import logging
 from collections.abc import Callable, Iterable, Iterator
+from functools import cached_property
 from itertools import chain
 
 from msgspec import Struct
 
 from reorder.protocol.bulk import BulkNetwork
-from reorder.protocol.cluster import View
+from reorder.protocol.cluster import Member, View
 from reorder.protocol.grid import is_empty_region
+from reorder.protocol.health import HealthMetrics
 from reorder.protocol.network import EpochNetwork, Network
 from reorder.protocol.stealing import NegotiationMessage
 from reorder.protocol.tree import RetireTree
@@ -40,7 +42,9 @@ class EpochContext:
         bulk: BulkNetwork,
         store: Store,
         report_suspect: Callable[[str | None], None],
+        health: HealthMetrics | None = None,
     ) -> None:
+        self.health = health or HealthMetrics()
         self.view = view
         self.epoch = view.epoch
         self.index = index
@@ -55,7 +59,15 @@ class EpochContext:
         self.tree = RetireTree(self.network, view.epoch, [member.address for member in view.members], index)
         self.held_shards = [number for number, shard in enumerate(view.shards) if index in shard.holders]
         self.primary_shards = [shard for shard in self.held_shards if view.get_primary_index(shard) == index]
+        share = self.member.executor_count * view.shards_per_executor
+        self.has_extra_shards = len(self.primary_shards) > share
+        """It has taken over shards, so a launch with one block per executor needs two rounds here."""
         self._blocks_by_placement: dict[Placement, tuple[list[int], list[int]]] = {}
+
+    @cached_property
+    def holders(self) -> set[Member]:
+        """The other members are unhealthy, or are being drained."""
+        return {self.view.members[index] for shard in self.view.shards for index in shard.holders}
 
     def request_epoch(self, reason: str) -> None:
         """Ask the coordinators for a new epoch, which replays the uncommitted launches and repairs blocks."""

@@ -30,6 +30,7 @@ from reorder.node.transfer.partial_copies import PartialCopies
 from reorder.protocol.bulk import BulkNetwork, Upload
 from reorder.protocol.cluster import Member, Notice, Rejected, ShardsReleased, Shutdown, View
 from reorder.protocol.dispatch_level import DispatchLevel
+from reorder.protocol.health import HealthMetrics, encode_health
 from reorder.protocol.link import CoordinatorLink, LinkMessage
 from reorder.protocol.messages import (
     Command,
@@ -118,6 +119,8 @@ class NodeMachine:
         self._kept_blocks = KeptBlocks(store)
         self._partial_copies = PartialCopies(store)
         self.traffic = TrafficCounter(member)
+        self.health = HealthMetrics()
+        self._finished_task_seconds = self._tick_time = 0.0
         self._restored_keys = set(store.get_keys())
         self._epoch: _EpochState | None = None
         self._early_messages: list[tuple[str, Message]] = []
@@ -200,6 +203,9 @@ class NodeMachine:
                 self._epoch.context.request_epoch("the link to the client has failed")
 
     def handle_executor_event(self, event: TaskFinished | ExecutorExited) -> None:
+        end_time = event.now if type(event) is TaskFinished else self._tick_time
+        start_time = self._scheduler.issue.running[event.slot].attempt.start_time
+        self._finished_task_seconds += max(0.0, end_time - start_time)
         self._perform_actions(self._scheduler.handle_event(event))
 
     def handle_tick(self, now: float) -> None:
@@ -214,7 +220,7 @@ class NodeMachine:
                 self._epoch.shortage_deadline = inf
 
     def handle_busy_tick(self, now: float) -> None:
-        slots = self._scheduler.issue.running
+        slots, self._tick_time = self._scheduler.issue.running, now
         current_tiles = {slot: self._executors.get_current_tile(slot) for slot in slots}
         cpu_seconds = {slot: self._executors.get_cpu_seconds(slot) for slot in slots}
         self._perform_actions(self._scheduler.handle_event(Tick(now, current_tiles, cpu_seconds)))
@@ -268,6 +274,13 @@ class NodeMachine:
         version_ids = set(self.view.catalog.versions if self.view else ())
         version_ids.update(self._epoch.replicated_ids if self._epoch else ())
         return [key for key in self._store.get_keys() if key[0] in version_ids]
+
+    def measure_health(self, now: float) -> dict[str, float]:
+        attempts = [task.attempt for task in self._scheduler.issue.running.values()]
+        running_seconds = sum(now - attempt.start_time for attempt in attempts)
+        self.health.task_seconds = self._finished_task_seconds + running_seconds
+        self.health.stuck_executors = sum(attempt.is_exit_overdue for attempt in attempts)
+        return encode_health(self.health)
 
     def get_metrics(self) -> dict[str, float]:
         return {
@@ -326,7 +339,9 @@ class NodeMachine:
 
     def _begin_epoch(self, view: View, index: int) -> None:
         report_suspect = partial(self.link.report_suspect, view.epoch)
-        context = EpochContext(view, index, self._network, self._bulk, self._store, report_suspect)
+        context = EpochContext(
+            view, index, self._network, self._bulk, self._store, report_suspect, self.health
+        )
         self._store.set_loss_handler(partial(context.request_epoch, "the only copy of a block is corrupt"))
         transfers = TransferEngine(context, self._restored_keys, self._partial_copies)
         self._epoch = _EpochState(context, transfers)

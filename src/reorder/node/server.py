@@ -22,6 +22,7 @@ from reorder.node.disk_identity import DiskIdentity
 from reorder.node.machine import NodeMachine
 from reorder.node.pool import ExecutorPool
 from reorder.node.scheduling.actions import ExecutorExited, SchedulingMessage, TaskFinished
+from reorder.node.speed_probe import measure_probe_seconds
 from reorder.node.stopping import (
     INCOMPLETE_MARKER_NAME,
     SAVED_MARKER_NAME,
@@ -45,6 +46,8 @@ DRAIN_SIGNALS = (signal.SIGTERM, signal.SIGHUP)
 """systemd sends both to the processes of a login session."""
 IDLE_TICK_INTERVAL = 0.25
 BUSY_TICK_INTERVAL = 0.02
+TRANSFER_CRASH_SECONDS = 1.0
+"""The delay that the health metrics assume for a transfer process that is killed."""
 TIME_SLICE_SECONDS = 1e-4
 """The least that Linux allows. Idle executors wait while the loop waits for a core that a task holds."""
 
@@ -59,6 +62,7 @@ class NodeServer:
         self._stop_subscribers: set[str] = set()
         self._is_advance_scheduled = False
         self._is_busy_tick_scheduled = False
+        self._probe: asyncio.Future[float] | None = None
         self._seconds_without_leader = self._last_contact_time = 0.0
         self._check_directory = make_directory_check(config.data_directory)
         block_directory = (config.data_directory / "blocks").resolve()
@@ -89,6 +93,7 @@ class NodeServer:
             config.max_transfer_processes,
             lambda peer, byte_count: self._machine.traffic.add_bytes(peer, byte_count),
             self._schedule_advance,
+            lambda: self._machine.health.record_failure(TRANSFER_CRASH_SECONDS),
         )
 
     async def serve(self) -> None:
@@ -234,7 +239,14 @@ class NodeServer:
                 self._transfer_pool.client.disconnect(address)
             if not set(view.members).issubset(self._machine.view.members):
                 self._pool.forget_peers()
+        if link.is_probe_requested and self._probe is None:
+            self._probe = self._loop.run_in_executor(None, measure_probe_seconds)
+            self._probe.add_done_callback(self._finish_probe)
         self._schedule_advance()
+
+    def _finish_probe(self, probe: asyncio.Future[float]) -> None:
+        self._probe, self._machine.link.is_probe_requested = None, False
+        self._machine.health.record_probe(probe.result())
 
     def _handle_link_failure(self, peer: str) -> None:
         self._stop_subscribers.discard(peer)
@@ -262,7 +274,8 @@ class NodeServer:
         if self._stopped.is_set():
             return
         now = time.monotonic()
-        self._machine.link.set_metrics(self._store.get_metrics() | self._machine.get_metrics())
+        metrics = self._store.get_metrics() | self._machine.get_metrics() | self._machine.measure_health(now)
+        self._machine.link.set_metrics(metrics)
         self._machine.handle_tick(now)
         self._store.handle_tick(now)
         self._pool.kill_stopped_executors()

@@ -57,7 +57,9 @@ class TransferPool:
         process_count: int,
         on_bytes_received: Callable[[str, int], None],
         on_activity: Callable[[], None],
+        on_crash: Callable[[], None] = lambda: None,
     ) -> None:
+        self._on_crash = on_crash
         self.client = BulkClient(endpoint, self, process_count, on_bytes_received, on_activity)
         self._loop = asyncio.get_running_loop()
         self._arena_descriptors = arena_descriptors
@@ -164,6 +166,7 @@ class TransferPool:
                 return
         exit_code = self._reap_process(process)
         logger.warning("Transfer process pid=%d ended: exit_code=%d", process.pid, exit_code)
+        self._on_crash()
         for connection_id in [key for key, each in self._process_by_connection.items() if each is process]:
             self._deliver_event(ConnectionEnded(connection_id, "the transfer process ended"))
 

@@ -59,6 +59,8 @@ class LeaderContact(ControlMessage):
     history_id: str = ORIGINAL_HISTORY_ID
     is_repair_stalled: bool = False
     """No repair has progressed for a while, so no former holder should expect the release of a shard."""
+    requests_speed_probe: bool = False
+    """The node should measure its speed, and report it in its metrics."""
 
 
 class NotLeader(ControlMessage):

@@ -81,6 +81,8 @@ class CoordinatorLink:
         self.is_commit_requested = False
         """Nodes wait to leave or to take over shards. The driver should commit whatever retires."""
         self.is_repair_stalled = False
+        self.is_probe_requested = False
+        """The leader waits for a speed probe. The node clears this when the probe has ended."""
         self.has_uncommitted_work = False
         """Kept current by the driver. While it is true, primaries move only if they must."""
         self.pins_level = False
@@ -285,6 +287,7 @@ class CoordinatorLink:
         self.last_contact_time = self._now
         self.is_commit_requested = message.requests_commit
         self.is_repair_stalled = message.is_repair_stalled
+        self.is_probe_requested = message.requests_speed_probe
         self.lease_deadline = max(self.lease_deadline, message.lease_deadline)
         self.history_id = self.history_id or message.history_id
         old, new = self.position, message.position

@@ -47,6 +47,9 @@ class Dispatcher:
         )
         self._has_former_holders = any(shard.former_holders for shard in view.shards)
         """They keep copies of blocks too, so a Free then goes to every node."""
+        holders = sorted({index for shard in view.shards for index in shard.holders})
+        self._all_holders = None if len(holders) == len(view.members) else holders
+        """No launch waits for a member without shards, which may have lost them for being slow."""
         self._bulk = bulk
         self._fan_out = fan_out
         self.last_sequence = SequenceNumber(0)
@@ -70,7 +73,7 @@ class Dispatcher:
             executor_count = len(self.view.shards) // self.view.shards_per_executor
             blocks = placement.get_all_blocks()
             if len(blocks) > MAX_ROUTED_BLOCKS or len(blocks) >= executor_count:
-                return None
+                return self._all_holders
             for block in blocks:
                 holders = self.view.shards[placement.get_shard(block)].holders
                 targets.update(holders if include_backups else holders[:1])

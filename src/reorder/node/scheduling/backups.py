@@ -37,6 +37,8 @@ MAX_DELAY_FACTOR = 8
 """Each backup that loses doubles both limits for the later tasks of this node, up to this factor."""
 REPLACEMENT_FACTOR = 8
 """A backup can hang too. It is replaced once the running time of the task has grown by this factor."""
+FAILURE_FACTOR = 2.5
+"""An attempt that has run this many times as long as its backup counts against the health of this node."""
 MAX_RECORDED_STAGES = 256
 
 
@@ -224,6 +226,8 @@ class BackupScheduler:
             self._context.release_buffers(buffers)
             return
         task, self._delay_factor = straggler.task, 1
+        if (seconds := self._now - straggler.attempt.start_time) >= FAILURE_FACTOR * answer.seconds:
+            self._context.health.record_failure(seconds)
         self._table.abandon_attempts(task)
         task.release_buffers()  # A task that only waited has outputs if parts of a shuffle arrived in them.
         task.output_buffers, task.seconds = buffers, answer.seconds

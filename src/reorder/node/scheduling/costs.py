@@ -7,6 +7,7 @@ byte and per tile. A fast task pays for none of them.
 
 from reorder.executor.messages import TaskResult, TaskStatus
 from reorder.node.scheduling.launch import StageCost
+from reorder.node.scheduling.states import RUNNING
 from reorder.node.scheduling.subtasks import can_split_block, get_tile_rank
 from reorder.node.scheduling.task import (
     BlockTask,
@@ -18,6 +19,8 @@ from reorder.primitives.stage import Stage, group_reads
 MIN_KEYED_SECONDS = 0.1
 MIN_SPLIT_SECONDS = 0.5
 """Of remaining work, for a split and for an offer to other nodes."""
+EXTRA_SHARD_SPLIT_FRACTION = 0.2
+"""Of MIN_SPLIT_SECONDS, for a queued block of a node with extra shards, whose peers will be idle."""
 SAMPLE_SECONDS = 0.1
 """For how long the tiles after the first are timed before a split."""
 FIRST_TILE_SECONDS = 1.0
@@ -56,12 +59,17 @@ def needs_keys(task: BlockTask, now: float) -> bool:
     return seconds >= MIN_KEYED_SECONDS and seconds >= get_overhead_seconds(task)
 
 
+def get_min_split_seconds(task: BlockTask) -> float:
+    is_extra = task.launch.context.has_extra_shards and task.state is not RUNNING
+    return MIN_SPLIT_SECONDS * (EXTRA_SHARD_SPLIT_FRACTION if is_extra else 1)
+
+
 def exceeds_split_seconds(task: BlockTask, cost: StageCost, tile_count: int) -> bool:
     """Return whether the last tile_count tiles of task should run as subtasks."""
     seconds = tile_count * cost.tile_seconds
     return (
         tile_count > 1
-        and seconds >= max(MIN_SPLIT_SECONDS, 2 * SETUP_FACTOR * cost.setup_seconds)
+        and seconds >= max(get_min_split_seconds(task), 2 * SETUP_FACTOR * cost.setup_seconds)
         and can_split_block(task.stage, task.tile_count)
         and seconds >= get_overhead_seconds(task)
     )

@@ -64,6 +64,7 @@ def choose_retry_member(task: Task) -> Member:
     return min(
         (*members[start:], *members[:start]),
         key=lambda member: (
+            member not in context.holders,
             member.host == hosts[-1],
             hosts.count(member.host),
             crashed_members.count(member),

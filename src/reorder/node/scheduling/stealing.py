@@ -48,6 +48,8 @@ from reorder.protocol.stealing import (
 from reorder.storage.interface import Buffer, StorageFullError
 
 MAX_THIEVES = 32
+RESTART_SECONDS = 0.1
+"""What the replacement of a killed executor costs at least."""
 
 GrantedTask = BlockTask | Subtask
 MovableTask = GrantedTask | StolenTask
@@ -106,7 +108,7 @@ class WorkOwner:
         if not self._unoffered_peers or not (tasks := self._find_waiting_blocks()):
             return
         seconds = self._estimate_waiting_seconds(tasks)
-        if seconds >= costs.MIN_SPLIT_SECONDS and self._plan_subtask(tasks) is not None:
+        if seconds >= costs.get_min_split_seconds(tasks[0]) and self._plan_subtask(tasks) is not None:
             while self._unoffered_peers:
                 self._context.network.send(self._unoffered_peers.popitem()[0], WorkOffer(self._context.epoch))
 
@@ -171,9 +173,14 @@ class WorkOwner:
             return
         task.output_buffers = buffers
         task.set_state(WAITING)
-        if answer.result is None or not is_valid:
+        if not is_valid and task.crashed_members:
+            # The task is not the cause of its crashes. It stays open until the new epoch replays it.
+            self._context.request_epoch("the result of a task that crashed here could not be received")
+        elif answer.result is None or not is_valid:
             self._on_return(task)
         else:
+            if self._context.member in task.crashed_members:
+                self._context.health.record_failure(answer.seconds + RESTART_SECONDS)
             task.seconds = answer.seconds
             self._context.tree.statistics["tasks_stolen"] += task.tile_count
             self._on_result(task, decode_result(answer.result))

@@ -1,0 +1,252 @@
+"""Selects the members that should hold no shard for a while, because their host is slow or fails tasks.
+
+Load decides nothing, because tasks are uneven. A node that is busier than the others is only asked for a
+speed probe, at the same time as some on other hosts. A failure counts only if another host has finished the
+same task. See journal/decisions/stragglers.md.
+"""
+
+import logging
+from collections import deque
+from collections.abc import Container
+from math import inf
+from statistics import median_high
+
+from reorder.coordinator.record import Record
+from reorder.protocol.cluster import Member
+from reorder.protocol.coordination import NodeHeartbeat
+from reorder.protocol.health import HealthMetrics, decode_health
+
+logger = logging.getLogger(__name__)
+
+CHECK_INTERVAL = 0.25
+MIN_FAILURE_REPORTS = 3
+MIN_FAILURE_SPAN = 2.0
+"""A node fails persistently if that many of its heartbeats, over this time, have reported new failures."""
+MIN_FAILURE_SHARE = 0.5
+"""Of the running time of its tasks since the first of those heartbeats."""
+FAILURE_HISTORY_LENGTH = 16
+FAILURE_HISTORY_SECONDS = 600.0
+COMMON_CAUSE_SECONDS = 10.0
+"""If too many hosts had a failure within this time, the cause is not a host."""
+MIN_SUSPECT_UTILIZATION = 0.1
+SUSPECT_UTILIZATION_FACTOR = 1.5
+"""A node whose executors are this much busier than those of the median node is probed."""
+MAX_PROBED_COUNT = 8
+REFERENCE_COUNT = 3
+PROBE_INTERVAL = 10.0
+"""After a probe that changed nothing."""
+PROBE_TIMEOUT = 10.0
+CONFIRMATION_COUNT = 3
+"""Consecutive probes that must agree."""
+SLOW_FACTOR = 5.0
+RECOVERED_FACTOR = 3.0
+"""Healthy processors differ by a factor of 2, and the probe of a busy node shares a core with a task."""
+MIN_DEMOTION_SECONDS = 15.0
+MAX_DEMOTION_SECONDS = 960.0
+DEMOTION_GROWTH_FACTOR = 4
+"""Only tasks can show that a host no longer fails them, so each further demotion is longer."""
+DEMOTION_HISTORY_SECONDS = 3600.0
+HOSTS_PER_DEMOTED_HOST = 4
+MAX_USAGE_FOR_DEMOTION = 0.7
+MAX_USAGE_WHILE_DEMOTED = 0.85
+"""Of the memory and disk of the other members."""
+
+
+class _NodeHealth:
+    def __init__(self, member: Member, metrics: HealthMetrics, now: float) -> None:
+        self.member = member
+        self.metrics = metrics
+        self.stored_bytes = self.utilization = 0.0
+        self._sample = (now, metrics.task_seconds)
+        self.failures: deque[tuple[float, HealthMetrics]] = deque(maxlen=FAILURE_HISTORY_LENGTH)
+        """The heartbeats that have reported new failures."""
+        self.is_slow = False
+        self.disagreement_count = 0
+        """Consecutive probes that contradict is_slow."""
+        self.probe_time = -inf
+        """When it may next be probed."""
+        self.is_demoted = False
+        self.demotion_seconds = 0.0
+        self.demotion_end_time = -inf
+
+    def record_metrics(self, metrics: HealthMetrics, now: float) -> None:
+        if metrics.failure_count > self.metrics.failure_count and not self.is_demoted:
+            self.failures.append((now, metrics))
+        self.metrics = metrics
+        if (seconds := now - self._sample[0]) >= CHECK_INTERVAL:
+            utilization = (metrics.task_seconds - self._sample[1]) / (seconds * self.member.executor_count)
+            self.utilization = (self.utilization + utilization) / 2
+            self._sample = (now, metrics.task_seconds)
+
+    def record_slowdown(self, factor: float, now: float) -> None:
+        is_contradicted = factor <= RECOVERED_FACTOR if self.is_slow else factor >= SLOW_FACTOR
+        self.disagreement_count = self.disagreement_count + 1 if is_contradicted else 0
+        if self.disagreement_count == CONFIRMATION_COUNT:
+            self.is_slow, self.disagreement_count = not self.is_slow, 0
+        self.probe_time = now if self.disagreement_count else now + PROBE_INTERVAL
+
+    def find_lasting_cause(self) -> str | None:
+        """Return a cause whose end shows without tasks."""
+        if 2 * self.metrics.stuck_executors >= self.member.executor_count:
+            return "its killed executors do not exit"
+        return f"it is at least {SLOW_FACTOR:.0f} times slower than other hosts" if self.is_slow else None
+
+    def is_failing(self, now: float) -> bool:
+        while self.failures and now - self.failures[0][0] > FAILURE_HISTORY_SECONDS:
+            self.failures.popleft()
+        return len(self.failures) >= MIN_FAILURE_REPORTS and any(
+            self.failures[-1][0] - time >= MIN_FAILURE_SPAN
+            and self.metrics.failure_seconds - metrics.failure_seconds
+            >= MIN_FAILURE_SHARE * (self.metrics.task_seconds - metrics.task_seconds)
+            for time, metrics in list(self.failures)[: 1 - MIN_FAILURE_REPORTS]
+        )
+
+    def begin_demotion(self, now: float) -> None:
+        is_repeated = now - self.demotion_end_time < DEMOTION_HISTORY_SECONDS
+        seconds = DEMOTION_GROWTH_FACTOR * self.demotion_seconds if is_repeated else MIN_DEMOTION_SECONDS
+        self.demotion_seconds = min(seconds, MAX_DEMOTION_SECONDS)
+        self.is_demoted, self.demotion_end_time = True, now + self.demotion_seconds
+        self.failures.clear()
+
+
+class HealthMonitor:
+    """Its state is not replicated. A new leader returns the shards, and detects the fault again."""
+
+    def __init__(self, record: Record) -> None:
+        self._record = record
+        self._nodes: dict[str, _NodeHealth] = {}
+        """By the address of a member."""
+        self._check_time = -inf
+        self._subjects: list[_NodeHealth] = []
+        self._references: list[_NodeHealth] = []
+        self._awaited_nodes: set[_NodeHealth] = set()
+        """Those of the present round of probes that have no result yet."""
+        self._round_deadline = inf
+        self._round_count = 0
+        self.demoted_ids: set[str] = set()
+
+    def handle_epoch(self) -> None:
+        members = self._record.members
+        self._nodes = {
+            address: node
+            for address, node in self._nodes.items()
+            if members.get(node.member.node_id) == node.member
+        }
+        self._update_demoted_ids()
+
+    def handle_heartbeat(self, heartbeat: NodeHeartbeat, now: float) -> None:
+        address, metrics = heartbeat.member.address, decode_health(heartbeat.metrics)
+        if (node := self._nodes.get(address)) is None:
+            node = self._nodes[address] = _NodeHealth(heartbeat.member, metrics, now)
+        if metrics.probe_count > node.metrics.probe_count:
+            self._awaited_nodes.discard(node)
+        node.record_metrics(metrics, now)
+        node.stored_bytes = sum(
+            heartbeat.metrics.get(name, 0) for name in ("memory_used_bytes", "spilled_bytes")
+        )
+
+    def requests_probe(self, address: str) -> bool:
+        return self._nodes.get(address) in self._awaited_nodes
+
+    def check_members(self, unavailable_ids: Container[str], lacks_space: bool, now: float) -> None:
+        """Update demoted_ids. unavailable_ids should hold no shard for other reasons."""
+        if now < self._check_time or len(self._nodes) < len(self._record.members):
+            return
+        self._check_time = now + CHECK_INTERVAL
+        nodes = [node for node in self._nodes.values() if node.member.node_id not in unavailable_ids]
+        holders = [node for node in nodes if not node.is_demoted]
+        host_count = len({node.member.host for node in nodes})
+        max_host_count = max(1, host_count // HOSTS_PER_DEMOTED_HOST)
+        if host_count > max(2, self._record.replica_count):
+            self._advance_probes(nodes, holders, max_host_count, now)
+        for node in self._nodes.values():
+            if not node.is_demoted:
+                cause = node.find_lasting_cause() or self._find_failure_cause(node, max_host_count, now)
+                is_allowed = not lacks_space and now >= node.demotion_end_time
+                if cause and is_allowed and self._can_demote(node, nodes, max_host_count):
+                    node.begin_demotion(now)
+                    logger.warning("Node %s loses its shards, because %s", node.member.node_id, cause)
+            elif (
+                lacks_space
+                or not self._can_hold_shards(holders, holders, MAX_USAGE_WHILE_DEMOTED)
+                or (now >= node.demotion_end_time and node.find_lasting_cause() is None)
+            ):
+                node.is_demoted = False
+                node.demotion_end_time = max(now, node.demotion_end_time)
+                logger.info("Node %s gets its shards back", node.member.node_id)
+        self._update_demoted_ids()
+
+    def _update_demoted_ids(self) -> None:
+        self.demoted_ids = {node.member.node_id for node in self._nodes.values() if node.is_demoted}
+
+    def _find_failure_cause(self, node: _NodeHealth, max_host_count: int, now: float) -> str | None:
+        if not node.is_failing(now):
+            return None
+        hosts = {
+            other.member.host
+            for other in self._nodes.values()
+            if other.failures and node.failures[-1][0] - other.failures[-1][0] < COMMON_CAUSE_SECONDS
+        }
+        return "its tasks hang or its processes are killed" if len(hosts) <= max_host_count else None
+
+    def _can_demote(self, node: _NodeHealth, nodes: list[_NodeHealth], max_host_count: int) -> bool:
+        hosts = {node.member.host, *(other.member.host for other in nodes if other.is_demoted)}
+        receivers = [other for other in nodes if not other.is_demoted and other is not node]
+        persistent_count = sum(other.member.has_data_directory for other in receivers)
+        return (
+            len(hosts) <= max_host_count
+            and node in nodes
+            and (not node.member.has_data_directory or persistent_count >= self._record.replica_count)
+            and len({other.member.host for other in receivers} - hosts) >= max(2, self._record.replica_count)
+            and self._can_hold_shards(receivers, [*receivers, node], MAX_USAGE_FOR_DEMOTION)
+        )
+
+    def _can_hold_shards(
+        self, receivers: list[_NodeHealth], holders: list[_NodeHealth], usage: float
+    ) -> bool:
+        """Return whether receivers can store what holders have, with its copies on separate hosts."""
+        capacity_bytes = sum(node.member.memory_bytes + node.member.disk_bytes for node in receivers)
+        return (
+            len({node.member.host for node in receivers}) >= max(2, self._record.replica_count)
+            and sum(node.stored_bytes for node in holders) <= usage * capacity_bytes
+        )
+
+    def _advance_probes(
+        self, nodes: list[_NodeHealth], holders: list[_NodeHealth], max_host_count: int, now: float
+    ) -> None:
+        if self._subjects:
+            if self._awaited_nodes and now < self._round_deadline:
+                return
+            self._finish_round(now)
+        if not holders:
+            return
+        utilization = median_high(node.utilization for node in holders)
+        min_utilization = max(MIN_SUSPECT_UTILIZATION, SUSPECT_UTILIZATION_FACTOR * utilization)
+        suspects = [
+            node
+            for node in nodes
+            if now >= node.probe_time
+            and (node.is_slow or node.disagreement_count or node.utilization >= min_utilization)
+        ]
+        hosts: set[str] = set()
+        for node in sorted(suspects, key=lambda item: (-item.disagreement_count, item.probe_time)):
+            if len(self._subjects) < MAX_PROBED_COUNT and len(hosts | {node.member.host}) <= max_host_count:
+                self._subjects.append(node)
+                hosts.add(node.member.host)
+        if not self._subjects:
+            return
+        others = list({node.member.host: node for node in holders if node.member.host not in hosts}.values())
+        self._round_count += 1
+        start = self._round_count * REFERENCE_COUNT % max(1, len(others))
+        self._references = (others[start:] + others[:start])[:REFERENCE_COUNT]
+        self._awaited_nodes = {*self._subjects, *self._references}
+        self._round_deadline = now + PROBE_TIMEOUT
+
+    def _finish_round(self, now: float) -> None:
+        times = [node.metrics.probe_seconds for node in self._references if node not in self._awaited_nodes]
+        for node in self._subjects:
+            if times and node not in self._awaited_nodes:
+                node.record_slowdown(node.metrics.probe_seconds / median_high(times), now)
+            else:
+                node.probe_time = now + PROBE_INTERVAL
+        self._subjects, self._references, self._awaited_nodes = [], [], set()

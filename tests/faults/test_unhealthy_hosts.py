@@ -1,0 +1,60 @@
+"""A host that is slow, hangs its tasks or kills its processes loses its shards, without an error."""
+
+import time
+from contextlib import nullcontext
+
+import numpy as np
+import pytest
+
+import reorder as ro
+from benchmarks.harness.throttling import throttle_processes
+from tests.faults.test_killed_executors import kill_executor_on
+from tests.faults.test_stragglers import hang_on
+
+pytestmark = pytest.mark.long
+
+OPTIONS = {"hosts": 3, "executors_per_node": 1}
+
+
+def get_demoted_ids(cluster):
+    return [entry.member.node_id for entry in cluster.get_status().members if entry.is_draining]
+
+
+def test_launch_survives_a_host_that_kills_its_executors_and_transfer_processes(tmp_path, monkeypatch):
+    def double_tile(tile):
+        kill_executor_on(node_pids)
+        return tile * 2
+
+    values = np.arange(3.0 * (1 << 22)).reshape(3, -1)
+    monkeypatch.setenv("KILLER_DIRECTORY", str(tmp_path))
+    options = {**OPTIONS, "preload": ["tests.faults.transfer_killer"]}
+    with ro.LocalCluster(3, "512MiB", **options) as cluster, ro.connect(cluster.address) as client:
+        node_pids, array = cluster.node_pids[:1], ro.asarray(values, chunks=(1, -1))
+        client.sync()
+        (tmp_path / str(node_pids[0])).touch()
+        result = ro.map_blocks(double_tile, array, dtype=float).persist()
+        assert result.sum().item() == 2 * values.sum()
+
+
+@pytest.mark.parametrize("fault", [kill_executor_on, hang_on, None], ids=["kill", "hang", "slow"])
+def test_host_loses_its_shards_in_a_loop_with_right_values(fault):
+    def increment_tile(tile):
+        if fault is not None:
+            fault(node_pids)
+        sum(range(500_000))
+        return tile + 1
+
+    values, step_count = np.arange(6 * 65536.0).reshape(6, -1), 0
+    with (
+        ro.LocalCluster(3, "256MiB", **OPTIONS) as cluster,
+        ro.connect(cluster, min_block_elements=1) as client,
+    ):
+        node_pids, array = cluster.node_pids[:1], ro.asarray(values, chunks=(1, -1))
+        with nullcontext() if fault else throttle_processes(node_pids, 0.05):
+            deadline = time.monotonic() + 90
+            while not get_demoted_ids(cluster) and time.monotonic() < deadline:
+                array, step_count = ro.map_blocks(increment_tile, array, dtype=float), step_count + 1
+            assert get_demoted_ids(cluster) == ["node-0"]
+            array = ro.map_blocks(increment_tile, array, dtype=float)
+            client.sync()
+            np.testing.assert_array_equal(array, values + step_count + 1)

@@ -1,0 +1,143 @@
+"""The leader's decisions about unhealthy hosts, from modelled heartbeats."""
+
+from random import Random
+
+import pytest
+
+from reorder.coordinator.health import MIN_DEMOTION_SECONDS, HealthMonitor
+from reorder.coordinator.record import Record
+from reorder.protocol.cluster import Member
+from reorder.protocol.coordination import HEARTBEAT_INTERVAL, NodeHeartbeat
+from reorder.protocol.health import HealthMetrics, encode_health
+
+MEMORY_BYTES = 1000
+
+
+class ModelNode:
+    def __init__(self, index, host):
+        self.member = Member(f"node-{index}", 0, f"node:{index}", host, host, 2, MEMORY_BYTES, 0, ())
+        self.metrics = HealthMetrics()
+        self.utilization, self.slowdown, self.failure_share, self.stored_bytes = 0.3, 1.0, 0.0, 0
+
+    def make_heartbeat(self, monitor):
+        metrics = self.metrics
+        if monitor.requests_probe(self.member.address):
+            metrics.record_probe(0.025 * self.slowdown)
+        if self.member.node_id not in monitor.demoted_ids:
+            seconds = 2 * HEARTBEAT_INTERVAL * self.utilization
+            metrics.task_seconds += seconds
+            if self.failure_share:
+                metrics.record_failure(self.failure_share * seconds)
+        values = encode_health(metrics) | {"memory_used_bytes": self.stored_bytes}
+        return NodeHeartbeat(1, 1, 0.0, [], values, 0.0, None, self.member, [], [])
+
+
+class ModelCluster:
+    def __init__(self, node_count=6, host_count=6):
+        self.nodes = [ModelNode(index, f"host-{index % host_count}") for index in range(node_count)]
+        members = {node.member.node_id: node.member for node in self.nodes}
+        self.monitor = HealthMonitor(Record(members=members, replica_count=2))
+        self.now = 0.0
+
+    def run_for(self, seconds, on_step=lambda: None):
+        """Return (seconds since the call, demoted ids) for each change."""
+        changes, start = [], self.now
+        while self.now < start + seconds:
+            self.now += HEARTBEAT_INTERVAL
+            on_step()
+            previous_ids = self.monitor.demoted_ids
+            for node in self.nodes:
+                self.monitor.handle_heartbeat(node.make_heartbeat(self.monitor), self.now)
+            self.monitor.check_members((), False, self.now)
+            if self.monitor.demoted_ids != previous_ids:
+                changes.append((self.now - start, sorted(self.monitor.demoted_ids)))
+        return changes
+
+
+def slow_down(node, slowdown=10):
+    node.utilization, node.slowdown = 1.0, slowdown
+
+
+@pytest.mark.parametrize("node_count", [3, 6, 200])
+def test_slow_node_loses_its_shards_once_and_gets_them_back_when_it_recovers(node_count):
+    cluster = ModelCluster(node_count, node_count)
+    slow_down(cluster.nodes[1])
+    ((seconds, node_ids),) = cluster.run_for(100)
+    assert (seconds < 5, node_ids) == (True, ["node-1"])
+    cluster.nodes[1].slowdown = 4
+    assert cluster.run_for(50) == []
+    cluster.nodes[1].slowdown = 2
+    ((seconds, node_ids),) = cluster.run_for(50)
+    assert (seconds < 15, node_ids) == (True, [])
+
+
+def test_busy_node_with_a_slower_processor_keeps_its_shards():
+    cluster = ModelCluster()
+    slow_down(cluster.nodes[0], 4)
+    assert cluster.run_for(600) == []
+    assert 0 < cluster.nodes[0].metrics.probe_count <= 60
+
+
+def test_balanced_cluster_is_not_probed():
+    cluster = ModelCluster()
+    assert cluster.run_for(60) == []
+    assert not any(node.metrics.probe_count for node in cluster.nodes)
+
+
+def test_loaded_machine_with_uneven_tasks_demotes_nothing():
+    def draw_load():
+        for node in cluster.nodes:
+            node.utilization = min(1, random.lognormvariate(-1.5, 1))
+            node.slowdown = 5 * random.lognormvariate(0, 0.7)
+
+    cluster, random = ModelCluster(), Random(0)
+    assert cluster.run_for(3600, draw_load) == []
+
+
+def test_each_demotion_of_a_failing_node_is_longer():
+    cluster = ModelCluster()
+    cluster.nodes[2].failure_share = 0.9
+    changes = cluster.run_for(350)
+    assert [node_ids for _, node_ids in changes] == [["node-2"], []] * 3 + [["node-2"]]
+    durations = [end - start for (start, _), (end, _) in zip(changes[::2], changes[1::2], strict=False)]
+    assert durations == [MIN_DEMOTION_SECONDS * factor for factor in (1, 4, 16)]
+
+
+@pytest.mark.parametrize(("failing_count", "share", "seconds"), [(1, 0.2, 100), (1, 1.0, 1.5), (3, 1.0, 100)])
+def test_cheap_brief_and_common_failures_demote_nothing(failing_count, share, seconds):
+    cluster = ModelCluster()
+    for node in cluster.nodes[:failing_count]:
+        node.failure_share = share
+    assert cluster.run_for(seconds) == []
+
+
+def test_node_stays_demoted_while_its_killed_executors_do_not_exit():
+    cluster = ModelCluster()
+    cluster.nodes[0].metrics.stuck_executors = 1
+    assert [node_ids for _, node_ids in cluster.run_for(100)] == [["node-0"]]
+    cluster.nodes[0].metrics.stuck_executors = 0
+    assert [node_ids for _, node_ids in cluster.run_for(1)] == [[]]
+
+
+@pytest.mark.parametrize("host_count", [1, 2])
+def test_copies_stay_on_separate_hosts(host_count):
+    cluster = ModelCluster(6, host_count)
+    slow_down(cluster.nodes[0])
+    cluster.nodes[0].failure_share = 1.0
+    assert cluster.run_for(60) == []
+
+
+def test_at_most_a_quarter_of_the_hosts_lose_their_shards():
+    cluster = ModelCluster(8, 8)
+    for node in cluster.nodes[:3]:
+        slow_down(node)
+    assert len(cluster.run_for(100)[-1][1]) == 2
+
+
+def test_full_cluster_takes_the_slow_node_back_and_keeps_it():
+    cluster = ModelCluster()
+    slow_down(cluster.nodes[0])
+    cluster.run_for(10)
+    for node in cluster.nodes:
+        node.stored_bytes = 0.9 * MEMORY_BYTES
+    assert [node_ids for _, node_ids in cluster.run_for(100)] == [[]]
