@@ -16,6 +16,7 @@ from typing import NamedTuple
 from msgspec import json, msgpack
 from msgspec.structs import replace
 
+from reorder.confinement.filters import is_confinement_available
 from reorder.executor.dispatch_level import get_dispatch_level, make_level_environment
 from reorder.executor.messages import (
     FORGET_PEERS_FRAME,
@@ -112,7 +113,9 @@ class ExecutorPool:
         self._epoch = 0
         self._dispatch_level = get_dispatch_level()
         self._environment: dict[str, str] | None = None
-        platform.processor()  # Executors need its cached result, which costs a subprocess.
+        # Executors need the cached results of these two, each of which costs a subprocess.
+        platform.processor()
+        is_confinement_available()
         # uvloop's add_signal_handler refuses SIGCHLD, and pidfd_open needs Linux 5.3.
         signal.signal(signal.SIGCHLD, lambda *_: self._loop.call_soon_threadsafe(self._reap_executors))
         signal.siginterrupt(signal.SIGCHLD, False)
