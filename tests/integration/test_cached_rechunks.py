@@ -287,11 +287,12 @@ def find_blocks(stage, block, version):
 
 
 @pytest.mark.parametrize("boundary", ["nearest", {1: "nearest", 2: "periodic"}, "periodic"])
-def test_release_waits_for_all_readers_of_its_block_and_for_few_others(client, tmp_path, boundary):
+@pytest.mark.parametrize("steps", [(1, 1), (1, -1), (-1, -1)])
+def test_release_waits_for_all_readers_of_its_block_and_for_few_others(client, tmp_path, boundary, steps):
     values = make_values((24, 24, 20))
     series = open_uncompressed(tmp_path, values=values).rechunk((-1, 8, 1))
     with patch.object(cache_planning, "plan_release", wraps=cache_planning.plan_release) as plan_release:
-        overlap_tiles(series, boundary)
+        overlap_tiles(series[:, :: steps[0], :: steps[1]], boundary)
     stage = plan_release.call_args.args[0]
     for release in cache_planning.plan_release(*plan_release.call_args.args).stages:
         inputs = [

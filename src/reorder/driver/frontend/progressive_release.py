@@ -17,7 +17,7 @@ from reorder.driver.core.limits import USABLE_STORAGE_FRACTION
 from reorder.driver.core.partial_stages import replace_versions
 from reorder.driver.frontend.block_faces import plan_faces
 from reorder.primitives.buffers import make_region_view
-from reorder.primitives.expressions import Expression, Reads, Stored, collect_reads
+from reorder.primitives.expressions import Expression, Reads, Stored, Strided, collect_reads
 from reorder.primitives.shared_reads import get_loop_box
 from reorder.primitives.stage import AxisMap, Loop, Operand, Stage
 from reorder.protocol.cluster import View
@@ -78,6 +78,8 @@ class _ReaderRanges(NamedTuple):
     stops: _Indices
     includes_edges: bool
     """The first and the last tasks of loop_axis may read it too, as with a periodic boundary."""
+    is_reversed: bool
+    """starts and stops count the tasks from the end of loop_axis."""
 
     def count_readers(self) -> float:
         return float((self.stops - self.starts).mean()) + 2 * self.includes_edges
@@ -152,7 +154,10 @@ def _find_reader_ranges(version: Version, slab_reads: dict[int, list[Reads]]) ->
     for loop_axis, slabs in slab_reads.items():
         regions = [[region for item, region in reads if item is version] for reads in slabs]
         candidates = [
-            _ReaderRanges(loop_axis, axis, *_bound_readers(version, axis, items), includes_edges)
+            _ReaderRanges(
+                loop_axis, axis, *_bound_readers(version, axis, items[::step]), includes_edges, step < 0
+            )
+            for step in (1, -1)
             for items, includes_edges in ((regions, False), ([[], *regions[1:-1], []], True))
             for axis in range(len(version.shape))
         ]
@@ -177,11 +182,14 @@ def _make_release_stage(stage: Stage, version: Version, ranges: list[_ReaderRang
     """Return the stage whose task for each block of version waits for the results of all of its readers."""
     marker, by_loop_axis = stage.outputs[0], {item.loop_axis: item for item in ranges}
     choices: list[list[tuple[tuple[int, int], AxisMap | None]]] = []
-    for axis_map, chunks in zip(marker.axes, marker.version.blocks, strict=True):
+    results: Expression = Stored(marker.version)
+    for axis, (axis_map, chunks) in enumerate(zip(marker.axes, marker.version.blocks, strict=True)):
         length = get_bounds(chunks)[-1]
         if axis_map is None or (item := by_loop_axis.get(axis_map.loop_axis)) is None:
             choices.append([((0, length), None)])
             continue
+        if item.is_reversed:
+            results, chunks = _reverse_axis(results, axis), chunks[::-1]
         bounds = np.asarray(get_bounds(chunks))
         cuts = np.array([0, *bounds[item.starts[1:]], bounds[-1]])
         # One element of the last reader's block suffices.
@@ -192,12 +200,18 @@ def _make_release_stage(stage: Stage, version: Version, ranges: list[_ReaderRang
     blocks = tuple([make_regular_chunks(count, 1) for count in version.block_counts])
     operands = [
         Operand(
-            make_region_view(Stored(marker.version), tuple([span for span, _ in choice])),
+            make_region_view(results, tuple([span for span, _ in choice])),
             tuple([axis_map for _, axis_map in choice]),
         )
         for choice in product(*choices)
     ]
     return Stage(Loop(blocks, blocks, version.placement), tuple(operands), (), released=version)
+
+
+def _reverse_axis(values: Expression, axis: int) -> Expression:
+    offsets, steps = [0] * len(values.shape), np.eye(len(values.shape), dtype=int)
+    offsets[axis], steps[axis, axis] = values.shape[axis] - 1, -1
+    return Strided(values, values.shape, tuple(offsets), tuple(map(tuple, steps.tolist())))
 
 
 def _estimate_peak_bytes(stage: Stage, ranges: dict[Version, list[_ReaderRanges]], view: View) -> int:
@@ -229,7 +243,9 @@ def _find_last_steps(end_steps: _Indices, version: Version, ranges: list[_Reader
     """Return, for each block of version, the latest of the end_steps of its readers."""
     block_indices = np.indices(version.block_counts).reshape(len(version.shape), -1)
     key = [np.zeros(block_indices.shape[1], np.intp)] * end_steps.ndim
-    for loop_axis, version_axis, starts, stops, includes_edges in ranges:
+    for loop_axis, version_axis, starts, stops, includes_edges, is_reversed in ranges:
+        if is_reversed:
+            end_steps = np.flip(end_steps, loop_axis)
         if includes_edges:
             end_steps = np.maximum(
                 end_steps, end_steps.take([0, -1], loop_axis).max(loop_axis, keepdims=True)
