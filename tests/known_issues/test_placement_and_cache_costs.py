@@ -1,4 +1,4 @@
-"""Work that the placement of few large blocks causes, and that a function repeats after it freed its input."""
+"""Data that the placement of few large blocks moves, and work that the loss of a node repeats."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
