@@ -47,6 +47,12 @@ class SetupRunner:
         self._epoch = 0
         """In which a launch last required _setups. Each client has its own epochs."""
         self._is_used = self._has_failed = self._has_open_output = False
+        self._on_ready: Callable[[], None] | None = None
+
+    def schedule_call(self, function: Callable[[], None]) -> bool:
+        """Call function between the first setups and the confinement, or return False if too late."""
+        self._on_ready = None if self._is_used else function
+        return not self._is_used
 
     def is_stale(self, setups: Setups | None, epoch: int) -> bool:
         """Return whether a task with Environment.setups needs a new executor."""
@@ -71,6 +77,9 @@ class SetupRunner:
                 raise
             self._has_failed, self._setups = False, (*self._setups, data)
             self._has_open_output |= bool(_list_outputs() - outputs)
+        if (on_ready := self._on_ready) is not None:
+            self._on_ready = None
+            on_ready()
         if (confine := self._confine) is not None:
             self._confine = None
             confine()

@@ -40,6 +40,7 @@ from reorder.executor.messages import (
 )
 from reorder.executor.recomputation import run_recorded_call
 from reorder.executor.result_frames import send_result_frame
+from reorder.executor.scratch_reader import REMOTE_MARKER, ScratchReader, reads_remote_scratch
 from reorder.executor.setup_runner import SetupRunner
 from reorder.executor.user_tasks import UserTaskMonitor
 from reorder.linux import request_kill_on_parent_exit
@@ -86,6 +87,20 @@ _STATE_CONFLICT_MESSAGE = (
 def _get_first_environment(request: TaskRequest) -> Environment:
     data = request.import_settings
     return msgpack.decode(data, type=Environment) if data else request.environment
+
+
+def _needs_scratch_reader(request: TaskRequest, stage: Stage, lacks_network: bool) -> bool:
+    """Searching the bytes first spares an ordinary task the traversal of its expressions."""
+    return (
+        lacks_network
+        and network_access.open_relayed_source is None
+        and bool(request.payloads or REMOTE_MARKER in request.stage)
+        and reads_remote_scratch(stage)
+    )
+
+
+def _start_scratch_reader() -> None:
+    network_access.open_relayed_source = ScratchReader().open_source
 
 
 class TaskRunner:
@@ -139,6 +154,10 @@ class TaskRunner:
         setups = None if request.is_probe else request.environment.setups
         if self._setups.is_stale(setups, request.epoch) or monitor.is_executor_stale(
             request, stage, manifest
+        ):
+            return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
+        if _needs_scratch_reader(request, stage, monitor.is_confined or manifest is not None) and not (
+            self._setups.schedule_call(_start_scratch_reader)
         ):
             return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
         if request.squashed_sequence is not None:  # The squash precedes the functions that this task runs.

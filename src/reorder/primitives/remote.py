@@ -35,6 +35,8 @@ class RemoteSourcePickle(NamedTuple):
 
 
 def load_remote_source(data: bytes) -> Any:
+    if (open_source := network_access.open_relayed_source) and (source := open_source(data)) is not None:
+        return source
     network_access.require_network()
     return load_with_protection(data)
 
@@ -53,4 +55,12 @@ def reads_remote_source(expression: Expression) -> bool:
     """Call this in the driver: a descriptor that a node has decoded holds plain payloads."""
     return any(
         type(leaf) is Source and type(leaf.source) is RemotePayload for leaf in iterate_leaves(expression)
+    )
+
+
+def needs_connection(expression: Expression) -> bool:
+    """Like reads_remote_source, without scratch, which an executor reads through its ScratchReader."""
+    return any(
+        type(leaf) is Source and type(leaf.source) is RemotePayload and not leaf.scratch_name
+        for leaf in iterate_leaves(expression)
     )

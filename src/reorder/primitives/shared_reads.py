@@ -22,7 +22,7 @@ from reorder.primitives.expressions.file_reads import count_cell_elements, count
 from reorder.primitives.layout import count_leaf_elements
 from reorder.primitives.planning import plan_tile_loop
 from reorder.primitives.recomputation import is_recomputed
-from reorder.primitives.remote import reads_remote_source
+from reorder.primitives.remote import needs_connection
 from reorder.primitives.stage import Loop, Operand
 from reorder.primitives.stencils import find_stencil_inputs
 from reorder.protocol.grid import (
@@ -155,7 +155,7 @@ class SharedReads:
                 self.exchange_keys.add(self.get_key(child))
             for child in node.get_children():
                 self._scan_node(child, is_user_input or is_recomputed(node), is_confined)
-        elif is_user_input and reads_remote_source(node):
+        elif is_user_input and needs_connection(node):
             self._require_node(node)
 
     def _scan_stencil(self, operand: Operand) -> None:

@@ -1,12 +1,15 @@
 """Scratch on an object store."""
 
 import numpy as np
+import psutil
 import pytest
 import s3fs
 
 import reorder as ro
+from reorder.driver.frontend.passes import PassPlanner
 from tests.capacity_support import SERIES_CHUNKS, VALUES, connect_with_capacity, open_archive
 from tests.integration.stores.s3_requests import SECRET
+from tests.support import wait_until
 
 
 @pytest.fixture
@@ -37,3 +40,52 @@ def test_missing_bucket_is_refused_at_connect(cluster, options):
     with pytest.raises(ro.ScratchError, match="s3://missing/scratch") as raised:
         ro.connect(cluster.address, scratch="s3://missing/scratch", scratch_options=options)
     assert SECRET not in str(raised.value)
+
+
+@pytest.fixture
+def series(cluster, options, url, tmp_path):
+    with connect_with_capacity(cluster, 0.25, scratch=url, scratch_options=options):
+        yield open_archive(tmp_path).rechunk(SERIES_CHUNKS)
+
+
+def list_scratch_readers(cluster):
+    executors = [child for pid in cluster.node_pids for child in psutil.Process(pid).children()]
+    return [child for executor in executors for child in executor.children()]
+
+
+def test_function_reads_scratch_in_its_own_confined_task(series, cluster, monkeypatch):
+    def double_if_confined(tile):
+        with open("/proc/self/status") as file:
+            return tile * 2 * ("Seccomp:\t2" in file.read())
+
+    monkeypatch.setattr(PassPlanner, "_add_buffers", None)
+    np.testing.assert_array_equal(series.map_blocks(double_if_confined, dtype=float), 2 * VALUES)
+    assert list_scratch_readers(cluster)
+
+
+def test_function_with_an_effect_reads_scratch(series, tmp_path):
+    def save_tile(tile):
+        np.save(tmp_path / f"tile-{tile.sum()}.npy", tile)
+        return tile[:1]
+
+    np.testing.assert_array_equal(
+        series.map_blocks(save_tile, dtype=float, chunks=(1, *series.chunks[1:])), VALUES[:1]
+    )
+    assert sum(np.load(path).size for path in tmp_path.glob("tile-*")) == VALUES.size
+
+
+def test_death_of_a_scratch_reader_is_no_error(series, cluster):
+    np.testing.assert_allclose(series.sum(axis=0), VALUES.sum(axis=0))
+    readers = list_scratch_readers(cluster)
+    assert readers
+    for reader in readers:
+        reader.kill()
+    np.testing.assert_array_equal(series.map_blocks(np.negative, dtype=float), -VALUES)
+    wait_until(lambda: not any(reader.is_running() for reader in readers))
+
+
+def test_missing_object_is_raised_at_the_line_of_a_function(series, options, url):
+    file_system = s3fs.S3FileSystem(**options, skip_instance_cache=True)
+    file_system.rm(file_system.find(url))
+    with pytest.raises(ro.ScratchError, match=r"cannot be read .*FileNotFoundError"):
+        series.map_blocks(lambda tile: tile + 1, dtype=float)
