@@ -51,7 +51,7 @@ def gather_expression(session: Session, expression: Expression, tiles: Grid) -> 
     if 0 in expression.shape or not (
         has_source(expression) or any(is_formula(node) for node in iterate_nodes(expression))
     ):
-        return session.read(expression)
+        return session.read(expression, tiles)
     if has_source(expression):
         tiles = choose_read_tiles(expression, tiles)
     if 2 * get_nbytes(expression) > session.result_cache.get_spare_bytes(expression):

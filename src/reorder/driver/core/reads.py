@@ -27,6 +27,15 @@ def _rename_by_serial(version: Version) -> Version:
     return replace(version, id=VersionId(version.serial))
 
 
+def count_transferred_bytes(reads: Reads) -> int:
+    """Several regions of one block travel as their bounding box."""
+    if len(reads) > 1:
+        reads = list(
+            group_reads([(_rename_by_serial(version), region) for version, region in reads]).values()
+        )
+    return sum(version.get_region_nbytes(region) for version, region in reads)
+
+
 class _SerialPartReader(PartReader):
     def __call__(self, version: Version, region: Region) -> NDArray[Any]:
         return super().__call__(_rename_by_serial(version), region)

@@ -16,7 +16,7 @@ from reorder.driver.call_site import CallerState
 from reorder.driver.channel import WAIT_SLICE_SECONDS
 from reorder.driver.core.durability import SNAPSHOT_PREFIX, select_blocking_values
 from reorder.driver.core.machine import DriverCore
-from reorder.driver.core.reads import ReadRequest
+from reorder.driver.core.reads import ReadRequest, count_transferred_bytes
 from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.driver.frontend import diagnosis, publication
 from reorder.driver.frontend.atomic import apply_steps, call_with_lock
@@ -316,7 +316,7 @@ class Session(FrontEnd):
         reads: Reads = []
         collect_reads(expression, region, reads)
         nbytes = get_nbytes(expression)
-        if sum(version.get_region_nbytes(part) for version, part in reads) <= 4 * nbytes + (1 << 20):
+        if count_transferred_bytes(reads) <= 4 * nbytes + (1 << 20):
             return self.read_region(expression, region)
         # A sparse selection is cheaper to compact on the nodes than to transfer with its gaps.
         with self.lock:
