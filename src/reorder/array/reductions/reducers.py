@@ -25,6 +25,9 @@ MIN_ROW_ELEMENTS = 2048
 
 MAX_UNROLLED_LENGTH = 8
 MAX_LAYER_COUNT = 8
+MAX_CANDIDATE_DIVISOR = 32
+"""Gathering a series costs up to this many times as much as comparing it in place."""
+MIN_LANE_COUNT = 256
 MAX_SEQUENTIAL_TERMS = 1024
 """Bounds the error of a single-precision sum, which would otherwise grow with the length of a block."""
 
@@ -221,14 +224,23 @@ def _find_constants(values: NDArray[Any], axes: AxisTuple, mask: Any, count: NDA
             values[tuple([end if axis in axes else slice(None) for axis in range(values.ndim)])]
             for end in (slice(1), slice(-1, None))
         )
-        if ((first < last) | (first > last) | (count == 0)).all():
-            return np.full(count.shape, np.nan, values.dtype.type)
+        is_candidate = ~((first < last) | (first > last) | (count == 0))
+        # In rounded data some series end as they begin, and only those need a comparison of all elements.
+        if (candidate_count := np.count_nonzero(is_candidate)) * MAX_CANDIDATE_DIVISOR <= is_candidate.size:
+            constants = np.full(count.shape, np.nan, values.dtype.type)
+            if candidate_count:
+                series = np.moveaxis(values, axes, range(-len(axes), 0))[is_candidate.squeeze(axes)]
+                series = series.reshape(candidate_count, -1)
+                constants[is_candidate] = _find_equal_extrema(np.fmin, np.fmax, series, (1,), True).ravel()
+            return constants
     return _find_equal_extrema(np.fmin, np.fmax, values, axes, mask)
 
 
 def _find_extrema(
     minimum: np.ufunc, maximum: np.ufunc, values: NDArray[Any], axes: AxisTuple, mask: Any
 ) -> tuple[NDArray[Any], NDArray[Any]]:
+    if mask is True and values.size:
+        return _reduce_axes(minimum, values, axes), _reduce_axes(maximum, values, axes)
     low = minimum.reduce(values, axes, keepdims=True, initial=np.inf, where=mask)
     return low, maximum.reduce(values, axes, keepdims=True, initial=-np.inf, where=mask)
 
@@ -411,14 +423,28 @@ class ArgReducer:
             values = np.where(valid, values, -np.inf if self.is_maximum else np.inf)
         locate: Any = np.argmax if self.is_maximum else np.argmin
         if self.flattened_shape is None:
-            index = locate(values, axes[0], keepdims=True)
-            extreme, index = np.take_along_axis(values, index, axes[0]), index + region[axes[0]][0]
+            if values.dtype.kind in "iuf" and prod(values.shape[axes[0] + 1 :]) >= MIN_LANE_COUNT:
+                extreme, index = self._locate_across_lanes(values, axes[0])
+            else:
+                index = locate(values, axes[0], keepdims=True)
+                extreme = np.take_along_axis(values, index, axes[0])
+            index = index + region[axes[0]][0]
         else:
             local = np.unravel_index(locate(values), values.shape)
             position = tuple(offset + start for offset, (start, _) in zip(local, region, strict=True))
             extreme = np.full((1,) * values.ndim, values[local])
             index = np.full(extreme.shape, np.ravel_multi_index(position, self.flattened_shape))
         return extreme, index, np.ones(index.shape, bool) if valid is True else valid.any(axes, keepdims=True)
+
+    def _locate_across_lanes(self, values: NDArray[Any], axis: int) -> State:
+        """Return the extreme and its first index. np.argmax would transpose values, and loop per lane."""
+        extreme = (np.maximum if self.is_maximum else np.minimum).reduce(values, axis, keepdims=True)
+        is_extreme, length = values == extreme, values.shape[axis]
+        if (extreme != extreme).any():
+            is_extreme |= values != values
+        ranks = np.arange(length, 0, -1, dtype=np.min_scalar_type(length))
+        ranks = is_extreme.view(np.uint8) * ranks.reshape(-1, *[1] * (values.ndim - 1 - axis))
+        return extreme, length - ranks.max(axis, keepdims=True).astype(np.intp)
 
     def merge(self, axes: AxisTuple, state: State) -> State:
         values, indices, valid = state

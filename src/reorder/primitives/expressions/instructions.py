@@ -83,9 +83,22 @@ def _normalize_signs(function: Any, arguments: list[Any], result: NDArray[Any]) 
     elif function in (np.fmax, np.fmin):
         first, second = arguments
         np.copyto(result, first, "unsafe", ((first == 0) & (second == 0)) | np.isnan(result))
-    elif all(np.any(value != value) for value in sorted(arguments, key=np.ndim)):
-        first = np.broadcast_to(arguments[0], result.shape)
-        result[...] = select_values(np.isnan(first), first, result)
+    elif all(value != value for value in arguments if not np.ndim(value)):
+        first, second = arguments
+        if (
+            np.any(is_nan := first != first)
+            and not _has_same_bits(first, result, is_nan)
+            and np.any(second != second)
+        ):
+            first = np.broadcast_to(first, result.shape)
+            result[...] = select_values(np.isnan(first), first, result)
+
+
+def _has_same_bits(first: Any, result: NDArray[Any], mask: Any) -> bool:
+    """Return True only if first equals result wherever mask is set, as after NumPy's vector loop."""
+    if getattr(first, "dtype", None) != result.dtype or result.itemsize > 8:
+        return False
+    return not ((first.view(code := f"u{result.itemsize}") != result.view(code)) & mask).any()
 
 
 def _call_contiguous(function: Any, arguments: list[Any]) -> Any:
