@@ -80,6 +80,13 @@ def test_an_import_that_starts_a_process_is_not_kept(read_scale, tmp_path):
     assert [read_scale(), read_scale()] == [(1, True)] * 2
 
 
+def test_a_failed_import_is_not_kept(read_scale, tmp_path):
+    (tmp_path / "site-packages/cached.py").write_text("raise MemoryError")
+    with pytest.raises(KeyError, match="cached"):
+        read_scale()
+    assert not (tmp_path / "cache").exists()
+
+
 def test_an_entry_holds_no_string_and_a_damaged_one_is_ignored(read_scale, tmp_path):
     read_scale()
     (path,) = (tmp_path / "cache").iterdir()

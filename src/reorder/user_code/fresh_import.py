@@ -202,6 +202,10 @@ def write_fresh_state(
                 pending.remove(name)
                 modules[name] = describer.describe_module(name)
     state = FreshState(modules, describer.objects, tuple(sorted(variables)))
-    pickle.dump((pickle.dumps(state), recorder.finish_recording(state.import_variables)), output)
+    # The cause of a failed import, such as a lack of memory, may be gone in the next session.
+    inputs = (
+        None if pending.intersection(imported_names) else recorder.finish_recording(state.import_variables)
+    )
+    pickle.dump((pickle.dumps(state), inputs), output)
     output.flush()
     os._exit(0)  # An imported package may have started threads.
