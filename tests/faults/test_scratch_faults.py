@@ -139,3 +139,22 @@ def test_write_error_rolls_back_an_assignment(tmp_path):
             series[...] = series.map_blocks(np.negative)
         np.testing.assert_array_equal(series, VALUES)
         wait_until(lambda: len(list_scratch_arrays(tmp_path)) == 1)
+
+
+@pytest.mark.long
+def test_node_that_is_killed_in_a_shared_pass_changes_no_value(tmp_path, monkeypatch):
+    with start_cluster() as cluster, connect_with_scratch(cluster, tmp_path, 0.4) as client:
+        series = open_archive(tmp_path).rechunk(SERIES_CHUNKS)
+        submit_entry, killed_nodes = client.session.queue.submit_unconfirmed_entry, []
+
+        def submit_and_kill(entry):
+            submit_entry(entry)
+            if not killed_nodes:
+                killed_nodes.append(1)
+                cluster.kill_node(1)
+
+        monkeypatch.setattr(client.session.queue, "submit_unconfirmed_entry", submit_and_kill)
+        results = series.mean(0), series.max(0), series.sum()
+        for actual, expected in zip(results, (VALUES.mean(0), VALUES.max(0), VALUES.sum()), strict=True):
+            np.testing.assert_allclose(actual, expected)
+        assert killed_nodes and client.get_faults() == []
