@@ -75,7 +75,9 @@ class JobFiles:
         self._directory, self._download_outputs = options.directory, None
         self.archive: Any = Path(options.directory, ARCHIVE_NAME).resolve()
         if options.minio_path:
-            server = object_store.serve_archive(options.directory, 0, options.minio_path)
+            server = object_store.serve_archive(
+                options.directory, options.latency_seconds, options.minio_path, 1e6 * options.connection_rate
+            )
             self.archive, self._download_outputs = object_store.ARCHIVE_URL, stack.enter_context(server)
         self.server_processes = psutil.Process().children(recursive=True)
 
@@ -278,6 +280,19 @@ DIRECTORY = click.Path(exists=True, file_okay=False, resolve_path=True)
 )
 @cluster.directory_option
 @minio_option
+@click.option(
+    "--latency",
+    "latency_seconds",
+    type=click.FloatRange(min=0),
+    default=0.0,
+    help="Added to each request to --minio.",
+)
+@click.option(
+    "--connection-rate",
+    type=click.FloatRange(min=0),
+    default=0.0,
+    help="MB/s of each connection to --minio. 0 is no limit.",
+)
 @comparison.add_comparison_options(["reorder", "dask"], default="reorder,dask")
 def main(memory_ratios: list[float], output: Path | None, **parameters: Any) -> None:
     options = SimpleNamespace(**parameters)

@@ -35,10 +35,10 @@ OUTPUT_URL = f"{BUCKET_URL}/run"
 
 @contextmanager
 def serve_archive(
-    directory: str, latency_seconds: float, minio_path: str | None
+    directory: str, latency_seconds: float, minio_path: str | None, connection_rate: float = 0
 ) -> Iterator[Callable[[Any], None]]:
     """Yield a function that moves the outputs of a run, and its two series, to where they are verified."""
-    with start_s3_server(latency_seconds, minio_path) as file_system:
+    with start_s3_server(latency_seconds, minio_path, connection_rate) as file_system:
         file_system.put(str(Path(directory, ARCHIVE_NAME).resolve()), ARCHIVE_URL, recursive=True)
 
         def download_outputs(series: Any) -> None:

@@ -36,15 +36,22 @@ minio_option = click.option(
 
 
 @contextmanager
-def start_s3_server(latency_seconds: float, minio_path: str | None = None) -> Iterator[Any]:
-    """Yield the file system of an empty bucket. Processes that start later find it in their environment."""
+def start_s3_server(
+    latency_seconds: float, minio_path: str | None = None, connection_rate: float = 0
+) -> Iterator[Any]:
+    """Yield the file system of an empty bucket. Processes that start later find it in their environment.
+
+    connection_rate limits each connection to MinIO, in bytes per second.
+    """
     with ExitStack() as stack:
         if minio_path is None:
             port = stack.enter_context(_start_server_module(__name__, latency_seconds))
         else:
             port = stack.enter_context(_start_minio(minio_path))
-            if latency_seconds:
-                proxy = _start_server_module("benchmarks.harness.delay_proxy", latency_seconds, port)
+            if latency_seconds or connection_rate:
+                proxy = _start_server_module(
+                    "benchmarks.harness.delay_proxy", latency_seconds, port, connection_rate
+                )
                 port = stack.enter_context(proxy)
         os.environ.update(
             AWS_ENDPOINT_URL=f"http://127.0.0.1:{port}",
