@@ -2,13 +2,14 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from itertools import islice
 from types import FrameType
 from typing import Any, NamedTuple
 
 from reorder.confinement.interpreter import get_ipython_shell
 from reorder.driver.call_site import find_user_call, get_source_name
+from reorder.driver.frame_locals import read_locals
 from reorder.driver.frontend.arguments import find_arrays
 from reorder.driver.frontend.faults import FaultHistory
 from reorder.driver.frontend.registers import PUBLISHED_PREFIX, RegisterFile
@@ -82,12 +83,13 @@ def _get_published_name(key: str) -> str:
 def _iterate_variables() -> Iterator[tuple[str, Any]]:
     """Yield the variables of the user's stack and of the notebook, with the items of built-in containers."""
     shell = get_ipython_shell()
-    namespaces = {} if shell is None else {id(shell.user_ns): shell.user_ns}
+    namespaces: dict[int, Mapping[str, Any]] = {} if shell is None else {id(shell.user_ns): shell.user_ns}
     frame: FrameType | None = find_user_call()[0]
     while frame is not None:
         # Holding each mapping keeps its id unique.
-        namespaces.update((id(item), item) for item in (frame.f_locals, frame.f_globals))
-        if shell is not None and frame.f_locals is shell.user_ns:
+        variables = read_locals(frame)
+        namespaces.update((id(item), item) for item in (variables, frame.f_globals))
+        if shell is not None and variables is shell.user_ns:
             break
         frame = frame.f_back
     for namespace in namespaces.values():

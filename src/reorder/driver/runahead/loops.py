@@ -11,6 +11,7 @@ from inspect import CO_OPTIMIZED
 from types import CodeType, FrameType
 from typing import NamedTuple
 
+from reorder.driver.frame_locals import read_locals
 from reorder.user_code.code_facts import analyze_code
 
 MAX_CALLER_FRAMES = 4
@@ -69,14 +70,8 @@ def _read_integers(frame: FrameType, terms: Sequence[str | int]) -> list[int] | 
     code = frame.f_code
     if code.co_flags & CO_OPTIMIZED and _can_hold_locals(code):
         return None  # Before Python 3.13, reading f_locals updates the dictionary that locals() returned.
-    variables = frame.f_locals
-    if code.co_flags & CO_OPTIMIZED and type(variables) is dict:
-        # Before Python 3.13 this is a snapshot that the frame keeps, and with it the arrays that it names.
-        snapshot, variables = variables, dict(variables)
-        if sys.getrefcount(snapshot) <= 3:
-            for name in (*code.co_varnames, *code.co_cellvars, *code.co_freevars):
-                snapshot.pop(name, None)
-    elif not (code.co_flags & CO_OPTIMIZED or type(variables) is dict):
+    variables = read_locals(frame)
+    if not (code.co_flags & CO_OPTIMIZED or type(variables) is dict):
         return None  # Looking up a name could run the user's code.
     values = [
         term if isinstance(term, int) else variables.get(term, frame.f_globals.get(term)) for term in terms
