@@ -19,7 +19,7 @@ has 8 KB. On MinIO the twelve means read 11.3 times the data, and so would a til
 ## Decisions
 
 **All reductions of an array in scratch have its blocks,** whether or not they share a pass. The order of a sum then does not depend
-on a prediction. It also gave the global mean 72 tasks instead of 3, on 4 executors. If the partial states would exceed 3% of the array, the
+on a prediction. It also gave the global mean 72 tasks instead of 3, on 4 executors. If the partial states would exceed 6% of the array, the
 reduction keeps its long tasks and shares nothing. That is the case for a global mean over tiles of two cells, as at 30 TB.
 
 **Each sibling runs through its own stage, reader and environment** inside the task, so that its bits and warnings are its own.

@@ -55,7 +55,7 @@ MAX_PIECE_TILES = 64
 MAX_STATE_FRACTION = 0.01
 """Of the input. Up to this size, a reduction may store several partial states per executor."""
 
-MAX_SCAN_STATE_FRACTION = 0.03
+MAX_SCAN_STATE_FRACTION = 0.06
 """The same for an array in scratch, whose blocks several reductions can then share."""
 
 MAX_STATE_CAPACITY = 0.85
