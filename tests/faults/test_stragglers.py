@@ -8,6 +8,8 @@ import numpy as np
 import pytest
 
 import reorder as ro
+from tests import capacity_support
+from tests.scratch_support import connect_with_scratch, list_scratch_arrays
 
 VALUES = np.arange(3 * 65536.0).reshape(3, -1)
 
@@ -73,3 +75,18 @@ def test_blocked_task_with_side_effects_runs_once(cluster, client, tmp_path):
     ro.map(append_text, range(3), side_effects=True)
     assert [path.read_text() for path in tmp_path.iterdir()] == ["text"] * 3
     assert client.get_stats()["backups_started"] == 0
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("uses_scratch", [False, True])
+def test_read_that_hangs_on_one_host_is_repeated_on_another(tmp_path, uses_scratch):
+    options = {"hosts": 3, "executors_per_node": 1, "preload": ["tests.faults.hanging_reads"]}
+    with (
+        ro.LocalCluster(3, "256MiB", **options) as cluster,
+        connect_with_scratch(cluster, tmp_path, 0.25 if uses_scratch else 10) as client,
+    ):
+        archive = capacity_support.open_archive(tmp_path / f"hang-{cluster.node_pids[0]}")
+        result = archive.rechunk(capacity_support.SERIES_CHUNKS).map_blocks(np.negative, dtype=float)
+        np.testing.assert_array_equal(result, -capacity_support.VALUES)
+        assert client.get_stats()["backups_won"]
+        assert bool(list_scratch_arrays(tmp_path)) == uses_scratch

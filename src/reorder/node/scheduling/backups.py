@@ -257,6 +257,11 @@ class BackupScheduler:
         )
 
 
+def _may_have_effects(task: Task) -> bool:
+    """A launch with effects also has stages that only read, such as the shuffle before a write."""
+    return task.launch.command.side_effects and task.stage.kernel is not None and not task.stage.is_confined
+
+
 def _find_open_task(running_task: Task) -> MovableTask | None:
     """Return the task that a backup of running_task would complete, unless it must not have one."""
     task = running_task.attempt.waiting_task if running_task.state is DETACHED else running_task
@@ -264,7 +269,7 @@ def _find_open_task(running_task: Task) -> MovableTask | None:
         running_task.state not in (RUNNING, DETACHED)
         or not isinstance(task, MovableTask)
         or task.is_cancelled
-        or task.launch.command.side_effects
+        or _may_have_effects(task)
         or (type(task) is StolenTask and task.is_backup)
     ):
         return None
