@@ -1,0 +1,74 @@
+# Stragglers and unhealthy hosts
+
+## Problem
+
+One host of six at a tenth of its speed made a loop 4 times slower. A read that hung on one host never ended. A host that killed its
+transfer processes failed correct launches. On 16 machines with links of 160 MB/s, stealing itself made a tail: a slow node gave away 43
+tiles of 62 MB within a second, and received their results for 18 s, although it could have run them in 3 s.
+
+Tasks are uneven, so a long running time proves nothing about a host. Each decision below rests on a signal that does not depend on the task.
+
+## Backup tasks
+
+| Trigger | Outcome |
+| --- | --- |
+| A multiple of the median time | Not built. With sigma 1, 8% of healthy tasks exceed 4 times the median. Their backups cannot win, and each loser costs an executor |
+| The executor gets less than half of a core, and the task has run twice as long as a peer's slowest | Chosen. No backup started in 3 runs of 35 s with sigma 1 |
+
+The peer decides, from its own times, so the driver and the tree carry nothing new. The loser keeps its buffers in an `AbandonedTask`, and the
+winner's outputs arrive in new ones. A backup's exception could come from its host, so one is ignored. Ignoring all would hang a task that is
+blocked on one host and raises on the others, so two hosts that agree on the tile decide.
+
+Backups alone left the hung host at 3.1 to 3.2 times the healthy step, and the slow one at 4.0 to 6.8.
+
+## Taking the shards away
+
+| Option | Outcome |
+| --- | --- |
+| Demote the busiest node | Not built: skewed data looks the same |
+| Wall time over CPU time | Not built: it misses a slow clock, and blames sleeping tasks |
+| Backups that win, as the only evidence | Misses tasks under 0.2 s, and cannot show a recovery. Used for hangs and kills |
+| A fixed probe on the busy node and three others, at the same time | Chosen for speed. The leader probes only a node that is 1.5 times as busy as the median |
+| Swap primaries and backups, without moving data | Not built: commits would still wait for the host, and one without transfer processes holds no usable copy |
+
+The node takes the first step of a drain, as for a failed disk. Launches and commits then go only to the holders. The probe of a busy
+node shares a core with a task (52 ms against 27), and healthy processors differ by 2, hence the limit of 5.
+
+Wrong guesses:
+
+- A lost race counted as a failure from 4 times the backup's time. A backup starts at 2 times and ends at 3, so a hung host was never demoted. It is 2.5.
+- After the demotion a step took twice as long, because an array has one block per executor and some executor then has two. Nodes with extra
+  shards now split and offer waiting blocks from 0.1 s: 0.85 s to 0.61 s on four hosts, where 0.57 s is the limit.
+- The simulator found a pin that leaked when a waiting shuffle task had outputs, and a division by zero in the leader when a probed node restarted at its address.
+
+## Results
+
+`benchmarks.unhealthy_host`, six hosts of 2 cores, 8 tiles of 50 ms per core, three runs. Ratios are of the mean step; five hosts allow 1.2.
+
+| Fault | Detected after | Before | In the 10 s after | After recovery |
+| --- | --- | --- | --- | --- |
+| Kills executors | 3.4 to 4.4 s | 1.9 to 2.1 | 1.41, 1.46, 1.49 | 0.99 to 1.04 |
+| Hangs every task | 5.3 to 5.4 s | 3.1 to 3.2 | 1.44, 1.48, 1.50 | 0.99 to 1.02 |
+| A tenth of the speed, by SIGSTOP | 5.1 to 5.8 s | 4.0 to 6.8 | 1.44, 1.46, 1.48 | 0.98 to 1.01 |
+| None, sigma 1 | Never | | | |
+
+## Stealing over a slow link
+
+An owner grants a subtask only if the bytes of all open grants move before it could start that subtask itself, and keeps at most one running
+time of queue on its link. The rate is measured from finished grants. A block without keys now also updates the stage's cost, which one slow block
+used to set for good. Three hosts of 8 executors that share 80 MB/s, with 40 sleeping tiles of 8 MB on the slow owner:
+
+| Tile | Owner alone, computed | Before | After |
+| --- | --- | --- | --- |
+| 0.3 s | 1.5 s | 4.28, 3.52, 3.50 s | 1.61, 1.57, 1.57 s |
+| 2 s | 10 s | 7.2, 7.4 s | 6.7, 6.6 s |
+
+## What stands in the way
+
+- **Processors that differ by 2.** Nothing here shortens that tail for tiles of 64 MB that compute for less than the 1.3 s that moving them takes
+  at 100 MB/s. A backup that starts when the fast hosts finish ends with the original. It needs primaries in proportion to speed, which the
+  probe could supply, but cached results have their only copy on the primary, so capacity would follow speed too.
+- **Built-in launches with one block per executor** cannot be split, and by that count take twice as long without one host, as after its loss. So do blocks under 0.1 s.
+- **A hung task that writes** gets no backup and gives no evidence, so `to_zarr` straight from a file still waits for a read that hangs.
+- **Stages with fewer blocks than nodes** give a peer no time to compare with, so each hang costs 5 s: a small shuffle through scratch took 21 s.
+- A demotion and its end each start an epoch, which empties the cache of rechunks. A demoted node that has children in the retire tree still forwards their commands.
