@@ -7,8 +7,8 @@ expression, so each consumer shuffled again, in passes that each decoded the who
 
 ## Decisions
 
-**An array in scratch is a `Source`.** Its description is a random name and two grids, and the byte offsets follow from
-those. Views, lazy arithmetic, publication and recovery needed no new node type. The alternative was an index of content
+**An array in scratch is a `Source`.** Its description is a random name and two grids, and the pages of each object follow
+from those. Views, lazy arithmetic, publication and recovery needed no new node type. The alternative was an index of content
 hashes, stored on the nodes. It gives lifetimes for free, but a source with a child breaks every test for a leaf, and
 the array would be lost with two nodes.
 
@@ -17,7 +17,7 @@ a built-in task on the same node, which moves to an unconfined executor as remot
 order bounds the memory, so there is no barrier between slabs. Allowing one combination of `open` flags in the filter
 would save that task on a file system, but not on an object store, and the writer reads the block in place anyway.
 
-**Objects are created conditionally, and a repeated write compares bytes.** Overwriting lets an evicted node change a
+**Objects are created conditionally, and a repeated write compares values.** Overwriting lets an evicted node change a
 value after the commit. Keeping the first object is wrong too: it may come from a dispatch that was discarded for a
 stale result or an expired lease. With the comparison, each object equals the output of the task that counted. On a
 difference the launch starts again under a new name, which costs an irreproducible function its finished work.
@@ -29,8 +29,24 @@ entry mentions. Names begin with the client's epoch, so a replaced client cannot
 monthly means would read the whole array, and a 3x3 stencil would read it nine times.
 
 **A function's result always goes to scratch if not even one copy fits.** The number of its consumers is unknown, and a
-cost model would make the decoding count depend on a guess. `f(archive).mean()` therefore pays for a write and a read
-that forwarding avoids without scratch. Only a chain whose intermediate results the program drops is forwarded.
+cost model would make the decoding count depend on a guess. The exceptions are results that a fork sees the program drop:
+those inside a chain, and the one in `f(archive).mean()`. They are forwarded.
+
+**Pages are compressed.** Seconds per GB on tiles of anomalies with 40% land, in pages of 63 KB:
+
+| Codec | Size | Encode | Decode |
+| --- | --- | --- | --- |
+| LZ4, acceleration 1 | 0.58 | 1.1 | 0.32 |
+| **LZ4, acceleration 30** | 0.60 | 0.3 | 0.15 |
+| **Blosc, shuffle and LZ4** | 0.42 | 0.9 | 0.40 |
+
+The fast one finds only the mask, and saves as much copying and hashing as it costs. A writer uses it only after it has measured more than
+500 MB/s. Sizes vary, so an object begins with a table of its pages, of which a process caches 4 MB. Fixed offsets with holes would
+need no table, but an object store would receive the holes.
+
+**Writers have their own slots.** In an ordinary slot, a writer left its core idle during `fsync` or an upload, and the change to the
+unconfined executor released the confined one's heap after every block. No other task starts while a writer waits for a slot.
+Syncing in a later stage was rejected on paper: a node that dies before it leaves an object that has a name and no bytes.
 
 **Ranges on a file system may be as small as 256 KB**, and 1 MB on an object store. A merge level costs a whole write
 and read. Neither threshold was measured on a parallel file system.

@@ -2,7 +2,39 @@
 
 `benchmarks.beyond_memory --cores 4 --scratch DIR`: 4.15 GB in ERA5's layout, 72 tiles of 64 MB, two hosts without disks.
 
-## Beside Dask
+## Each change of the second design
+
+The array version on 2.08 GB in tiles of 32 MB, memory 0.5, scratch in `/dev/shm`. Single runs on a machine with a load of 15 to 30, each with
+the changes above it. The probe of these runs ended the lookahead, so the filters took two passes in the first three rows, which the
+byte counts exclude. They also exclude the station series, which read the array once more when they are gathered.
+
+| Change | Seconds | CPU-s | Cores busy | Read | Written |
+| --- | --- | --- | --- | --- | --- |
+| None | 22.9 | 60 | 65% | 8.5 | 3.8 |
+| Compressed pages, and reads that are planned once per shape of object | 19.7 | 51 | 65% | 5.7 | 2.7 |
+| Slots for writers, and free arena pages admit tasks | 15.6 | 50 | 80% | 5.7 | 2.7 |
+| [Reductions share a pass](../decisions/shared-scans.md) | 14.9 | 47 | 79% | 4.4 | 2.7 |
+
+Idle executors had waited for memory. Arena pages that the shuffle had touched never counted as free again, so each node ran one task of the
+stencil, the global mean and the writer at a time. The global mean also had three tasks for four executors.
+
+### Memory
+
+The sampled peak of a node at memory 0.25 was 2.0 times its limit in the filters, and 1.5 in the stencil. A chain allocated the results of all four
+functions before it ran the first, and so held eight tiles where the node had reserved five. The processes of the writers were not counted
+either. With both fixed, and with tiles of 64 MB, the peak is 0.94 at memory 0.5.
+
+At 0.25 it is 1.3 in the filters, 1.08 in the stencil, and below 1 elsewhere. One task may always run, and the five tiles of one task, its output and the
+processes exceed a node of eight tiles. The executor's peak is six tiles; the cause of the sixth was not found.
+
+### What stands in the way
+
+- **Memory per executor.** A task holds three to five tiles, so at memory 0.25 each node runs one of its two executors, and the cores are 62% busy.
+  Evaluating a contraction in strips of the shared block saved neither time nor resident memory, and was not kept.
+- **Passes.** The array version still reads scratch seven times and writes it three times. Each is a line that has to finish before the next.
+- At memory 0.5 the profile is flat. The user's functions, the codecs and the calls that read and write take about a sixth each.
+
+## The first design beside Dask
 
 Single verified runs on a machine with a load of 70 on 32 cores, so compare CPU time. Scratch, and Dask's spill
 directory, were in `/dev/shm`. Reads and writes are multiples of the data.

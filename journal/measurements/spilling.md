@@ -44,9 +44,26 @@ At 0.25, most writes go through the overflow arena, which *Written* does not cou
 On an idle machine, two runs of `reorder` and three of Dask at the same time, on separate cores and one disk, all exceeded 85 s, three
 times. They used a quarter of their cores, so the disk was probably the limit. That attempt compares nothing.
 
+## Fewer stored versions
+
+Single runs on 2.08 GB in tiles of 32 MB at memory 0.5, with the data in the page cache and a load of 20 to 45.
+
+| Plan | Seconds | CPU-s | Read | Written | Dirtied |
+| --- | --- | --- | --- | --- | --- |
+| Every result is stored | 22.2 | 63 | 22.3 | 5.1 | 8.9 |
+| **The four filters share a pass, and store one result** | 25.6 | 64 | 17.9 | 3.8 | 6.1 |
+| The rechunk is cached, and results are recomputed, as without disks | 23.6 | 63 | 29.2 | 2.6 | 4.1 |
+| The second row, and temporaries may take 70% of the arena | 24.3 | 78 | 19.0 | 3.1 | 6.0 |
+
+The second row was kept for its bytes. It is no faster while the page cache holds everything, because a node has memory for only one task
+of the chain: that step took 6.6 s instead of 5.4. The fourth row ran two, and exceeded `memory_limit` by 1.24 times.
+
+The third row writes least. But the readers of a cached rechunk verify whole blocks, which cost the monthly means 10.2 and the shuffle 8.7. Arrays
+that are stored today would also come to depend on their source files.
+
 ## What remains
 
-Reads and writes total about 29 times the data, against a target of 10. The job stores nine large versions: the input and the result
+Reads and writes total 22 times the data, against a target of 10. Before the filters shared a pass they were 29, and the job stored nine large versions: the input and the result
 of the shuffle, the anomalies, their filled copy, the stencil's result and four filters. The final commit copies one. Each costs a
 write and a read if it spills, so this plan cannot go much below 20. Reaching 10 needs fewer stored versions, as in Dask's fused graph.
 
