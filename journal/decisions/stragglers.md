@@ -13,7 +13,7 @@ Tasks are uneven, so a long running time proves nothing about a host. Each decis
 | Trigger | Outcome |
 | --- | --- |
 | A multiple of the median time | Not built. With sigma 1, 8% of healthy tasks exceed 4 times the median. Their backups cannot win, and each loser costs an executor |
-| The executor gets less than half of a core, and the task has run twice as long as a peer's slowest | Chosen. No backup started in 3 runs of 35 s with sigma 1 |
+| The executor gets less than half of a core, and the task has run twice as long as a peer's slowest | Chosen. No backup started in 3 runs of about 30 s with sigma 1 |
 
 The peer decides, from its own times, so the driver and the tree carry nothing new. The loser keeps its buffers in an `AbandonedTask`, and the
 winner's outputs arrive in new ones. A backup's exception could come from its host, so one is ignored. Ignoring all would hang a task that is
