@@ -323,3 +323,17 @@ def test_stencil_replaces_its_input_with_little_more_than_one_copy(shared_cluste
         np.testing.assert_array_equal(result, expected)
         assert count_recomputed_tiles(client) == 0
         assert client.get_stats()["bytes_read"] <= values.nbytes
+
+
+@pytest.mark.parametrize("reduce_rows", [lambda x: x.sum(axis=2), lambda x: np.isfinite(x).sum(axis=2)])
+def test_reduction_across_wide_tiles_has_one_task_per_cached_block(shared_cluster, tmp_path, reduce_rows):
+    values = make_values((12, 8, 384)).astype("f4")
+    with connect_with_capacity(shared_cluster, 0.9 * values.nbytes / VALUES.nbytes) as client:
+        series = open_uncompressed(tmp_path, values=values).rechunk((-1, 1, 48))
+        with patch.object(
+            ResultCache, "plan_launch", autospec=True, side_effect=ResultCache.plan_launch
+        ) as plan:
+            result = reduce_rows(series).compute()
+        np.testing.assert_allclose(result, reduce_rows(values), atol=1e-3)
+        assert plan.call_args_list[0].args[1].stages[0].loop.placement.block_count == 8 * 8
+        assert client.get_stats()["cache_hits"]

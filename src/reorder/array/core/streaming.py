@@ -22,10 +22,11 @@ from reorder.primitives.expressions import (
     Stored,
     collect_reads,
     get_read_grid,
-    has_rechunk,
     has_source,
+    is_rechunk,
     is_scanned_backward,
     iterate_leaves,
+    iterate_nodes,
 )
 from reorder.primitives.planning import ClusterShape, plan_loop, plan_tile_loop
 from reorder.primitives.shared_reads import SharedReads, get_loop_box
@@ -57,6 +58,9 @@ MAX_STATE_FRACTION = 0.01
 
 MAX_SCAN_STATE_FRACTION = 0.06
 """The same for an array in scratch, whose blocks several reductions can then share."""
+
+MAX_CACHED_STATE_FRACTION = 0.05
+"""The same for a cached array, whose blocks longer tasks would copy between nodes."""
 
 MAX_STATE_CAPACITY = 0.85
 """Of the cluster's storage. The remainder is for the states of the merge levels."""
@@ -229,9 +233,9 @@ def _can_keep_cached_blocks(
     shape, counts = get_grid_shape(loop.tiles), get_chunk_counts(loop.blocks)
     split_count, lane_length = (prod(values[axis] for axis in reduced_axes) for values in (counts, shape))
     return any(
-        has_rechunk(expression)
-        and (split_count - 1) * state_bytes <= MAX_STATE_FRACTION * lane_length * expression.dtype.itemsize
-        for expression in (operand.expression for operand in operands)
+        (split_count - 1) * state_bytes <= MAX_CACHED_STATE_FRACTION * lane_length * node.dtype.itemsize
+        for operand in operands
+        for node in filter(is_rechunk, iterate_nodes(operand.expression))
     )
 
 

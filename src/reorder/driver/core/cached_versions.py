@@ -9,12 +9,17 @@ import logging
 from collections import Counter
 from collections.abc import Collection, Iterable
 
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.driver.core.block_sizes import count_member_bytes
 from reorder.driver.core.cache_repair import CacheRepair
 from reorder.driver.core.cache_repair_plan import RepairPlanner, UnrepairableCacheError
-from reorder.driver.core.limits import Limits
+from reorder.driver.core.limits import USABLE_STORAGE_FRACTION, Limits
 from reorder.driver.core.versions import VersionTable
 from reorder.driver.core.window import Window
 from reorder.driver.entry import CachedResult, CachePlan, Entry
+from reorder.protocol.cluster import View
 from reorder.protocol.messages import TaskProperties
 from reorder.protocol.version import Version
 
@@ -33,10 +38,8 @@ class CachedVersions:
         self._unlisted: set[CachedResult] = set()
         """Those that were filled in an earlier epoch, and may lack blocks."""
         self._repair: CacheRepair | None = None
-        self._spare_bytes = 0
-        """The free storage that the last dispatch was expected to leave."""
-        self._margin_bytes = 0
-        """Evictions leave this much free, because a node was full in this epoch with less."""
+        self._member_bytes: dict[CachedResult, NDArray[np.float64]] = {}
+        """In this epoch."""
 
     @property
     def is_repairing(self) -> bool:
@@ -82,7 +85,7 @@ class CachedVersions:
                 return False
             own, max_bytes = plan.results, max_bytes + plan.saved_bytes
         max_bytes -= factor * (window.dispatched_bytes + entry.load.nbytes)
-        if _sum_bytes({*self._results, *own}) > max_bytes - self._margin_bytes:
+        if plan or _sum_bytes({*self._results, *own}) > max_bytes:
             older = (*window.complete, *window.running)
             kept = {
                 *own,
@@ -90,8 +93,7 @@ class CachedVersions:
             }
             if _sum_bytes(kept) > max(0, max_bytes):
                 return False
-            self._evict_results(kept, max_bytes - self._margin_bytes, window)
-        self._spare_bytes = max_bytes - _sum_bytes({*self._results, *own})
+            self._evict_results(kept, max_bytes, window, limits)
         for result in own:
             self._results.pop(result, None)
             self._results[result] = None
@@ -111,7 +113,7 @@ class CachedVersions:
             max_bytes = limits.replica_count * (limits.capacity_bytes - stored_bytes) - nbytes
             if _sum_bytes(reads) > max_bytes:
                 return False
-            self._evict_results(reads, max_bytes, window)
+            self._evict_results(reads, max_bytes, window, limits)
             return True
 
         try:
@@ -137,15 +139,33 @@ class CachedVersions:
         self._close_repair()
         if not keeps_results:
             self.free_results()
-        self._unlisted, self._margin_bytes = set(self._results), 0
+        self._unlisted, self._member_bytes = set(self._results), {}
 
-    def _evict_results(self, kept: Collection[CachedResult], max_bytes: int, window: Window) -> None:
+    def _evict_results(
+        self, kept: Collection[CachedResult], max_bytes: int, window: Window, limits: Limits
+    ) -> None:
         """Free the least recently used results until the others and kept have at most max_bytes."""
         for result in [result for result in self._results if result.is_on_nodes and result not in kept]:
-            if _sum_bytes({*self._results, *kept}) > max_bytes:
+            if not self._can_hold({*self._results, *kept}, max_bytes, window.dispatcher.view, limits):
                 self._free_result(result)
                 self._statistics["cache_evictions"] += 1
         window.dispatcher.send_frees(self._versions.take_freed())
+
+    def _can_hold(self, results: set[CachedResult], max_bytes: int, view: View, limits: Limits) -> bool:
+        """Return whether results have at most max_bytes, and fit on each member."""
+        if _sum_bytes(results) > max_bytes:
+            return False
+        self._member_bytes = {
+            item: self._member_bytes[item]
+            if item in self._member_bytes
+            else count_member_bytes(item.versions, view)
+            for item in results
+        }
+        sizes = np.array([member.memory_bytes + member.disk_bytes for member in view.members])
+        other_fraction = (limits.replica_count * limits.capacity_bytes - max_bytes) / sizes.sum()
+        return bool(
+            np.all(sum(self._member_bytes.values()) <= (USABLE_STORAGE_FRACTION - other_fraction) * sizes)
+        )
 
     def end_entry(self, entry: Entry, is_retired: bool = False) -> None:
         """Free what remains of the inputs that entry has consumed. It will not run with its plan again."""
@@ -185,15 +205,13 @@ class CachedVersions:
         """
         self._close_repair()
         window.requeue_entries()
-        self._margin_bytes = max(self._margin_bytes, self._spare_bytes + 1)
         reads = {result for entry in window.queued if entry.cache_plan for result in entry.cache_plan.reads}
-        if any(result.is_on_nodes and result not in reads for result in self._results):
-            self._evict_results(reads, 0, window)
-            return
+        unused = [result for result in self._results if result.is_on_nodes and result not in reads]
         for entry in window.queued:
-            if entry.cache_plan is not None:
+            if entry.cache_plan is not None and not unused:
                 self._select_plan(entry, None)
-        self.free_results()
+        for result in unused or list(self._results):
+            self._free_result(result)
         window.dispatcher.send_frees(self._versions.take_freed())
 
     def release_owner(self, version: Version) -> None:

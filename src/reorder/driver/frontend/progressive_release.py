@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.driver.core.block_sizes import get_block_bytes, get_primaries
 from reorder.driver.core.cached_versions import WORKING_BYTES_FACTOR
 from reorder.driver.core.limits import USABLE_STORAGE_FRACTION
 from reorder.driver.core.partial_stages import replace_versions
@@ -30,7 +31,7 @@ from reorder.protocol.grid import (
     replace_range,
 )
 from reorder.protocol.identifiers import VersionSerial
-from reorder.protocol.version import Placement, Version
+from reorder.protocol.version import Version
 
 TIME_STEP_COUNT = 64
 """The use of storage is estimated at this many moments of a stage."""
@@ -217,7 +218,7 @@ def _reverse_axis(values: Expression, axis: int) -> Expression:
 def _estimate_peak_bytes(stage: Stage, ranges: dict[Version, list[_ReaderRanges]], view: View) -> int:
     """Assume that each node runs its tasks in order, and that all nodes finish together."""
     node_count, counts = len(view.members), get_chunk_counts(stage.loop.blocks)
-    nodes = _get_primaries(stage.loop.placement, view)
+    nodes = get_primaries(stage.loop.placement, view)
     task_counts = np.bincount(nodes, minlength=node_count)
     ranks = np.empty_like(nodes)
     ranks[np.argsort(nodes, kind="stable")] = np.concatenate([np.arange(count) for count in task_counts])
@@ -228,9 +229,9 @@ def _estimate_peak_bytes(stage: Stage, ranges: dict[Version, list[_ReaderRanges]
     )
     changes = np.zeros((node_count, TIME_STEP_COUNT + 1))
     for output in stage.outputs:
-        np.add.at(changes, (nodes, start_steps), _get_block_bytes(output.version))
+        np.add.at(changes, (nodes, start_steps), get_block_bytes(output.version))
     for version, items in ranges.items():
-        holders, sizes = _get_primaries(version.placement, view), _get_block_bytes(version)
+        holders, sizes = get_primaries(version.placement, view), get_block_bytes(version)
         release_steps = _find_last_steps(end_steps.reshape(counts), version, items)
         np.add.at(changes[:, 0], holders, sizes)
         np.add.at(changes, (holders, release_steps), -sizes)
@@ -257,17 +258,3 @@ def _find_last_steps(end_steps: _Indices, version: Version, ranges: list[_Reader
         end_steps = np.stack([part.max(loop_axis) for part in parts], loop_axis)
         key[loop_axis] = block_indices[version_axis]
     return np.broadcast_to(end_steps[tuple(key)], block_indices.shape[1])
-
-
-def _get_primaries(placement: Placement, view: View) -> _Indices:
-    """Return the index of the member that computes and holds each block."""
-    ranks = np.arange(placement.block_count) * placement.shard_count // placement.block_count
-    primaries: _Indices = np.array([shard.holders[0] for shard in view.shards])
-    return primaries[(placement.offset + ranks) % placement.shard_count]
-
-
-def _get_block_bytes(version: Version) -> NDArray[np.float64]:
-    sizes = np.full((), version.dtype.itemsize, float)
-    for chunks in version.blocks:
-        sizes = np.multiply.outer(sizes, np.diff(get_bounds(chunks)))
-    return sizes.ravel()
