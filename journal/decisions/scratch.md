@@ -58,6 +58,6 @@ and read. Neither threshold was measured on a parallel file system.
 - Deletion in the background was assumed to be soon enough. On a real full file system, a retry directly after `del`
   failed again. A launch now waits up to 5 s for pending deletions.
 - Reading only the selected pages was assumed to suit object stores too. With one request per row, the job on 1 GB had
-  not finished after 100 s. Ranges that are at most 1 MB apart are now one request.
+  not finished after 100 s. Nearby ranges are now [one request](s3-transfers.md).
 
 The figures are in [the measurements](../measurements/scratch.md).
