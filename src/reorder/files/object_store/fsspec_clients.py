@@ -200,6 +200,7 @@ class GcsClient(FsspecClient):
         bucket, root = self._split_key(prefix)
         root, objects = root and root + "/", {}
         options = {"prefix": root, "fields": "items(name,size,generation),nextPageToken"}
+        old_markers = set[Hashable]()
         while True:
             page = await self._call_service("GET", "b/{}/o", bucket, json_out=True, **options)
             for item in page.get("items", ()):
@@ -209,7 +210,8 @@ class GcsClient(FsspecClient):
                     )
             if "nextPageToken" not in page:
                 return objects
-            options["pageToken"] = page["nextPageToken"]
+            if not _advance_listing(options, {"pageToken": page["nextPageToken"]}, old_markers):
+                raise _make_listing_error(self.get_url(prefix))
 
     async def copy_object(self, source_key: str, destination_key: str) -> None:
         """gcsfs repeats the request until the service reports that the copy is done."""
@@ -352,13 +354,16 @@ class S3Client(FsspecClient):
         bucket, root, _ = self.store.fs.split_path(self._get_path(prefix))
         file_system, root = await _connect_file_system(self.store.fs), root and root + "/"
         entries, options = {}, {"Bucket": bucket, "Prefix": root, **file_system.req_kw, **options}
+        old_markers = set[Hashable]()
         while True:
             page = await file_system._call_s3("list_objects_v2", **options)
             for item in (*page.get("Contents", ()), *page.get("CommonPrefixes", ())):
                 entries[(item.get("Key") or item["Prefix"]).removeprefix(root)] = item
             if not page.get("IsTruncated"):
                 return entries
-            options["ContinuationToken"] = page["NextContinuationToken"]
+            markers = {"ContinuationToken": page.get("NextContinuationToken")}
+            if not _advance_listing(options, markers, old_markers):
+                raise _make_listing_error(self.get_url(prefix))
 
     async def copy_object(self, source_key: str, destination_key: str) -> None:
         bucket, path, _ = self.store.fs.split_path(self._get_path(source_key))
@@ -441,6 +446,7 @@ class S3Client(FsspecClient):
         unconfirmed = {upload.id: key for key, upload in uploads.items()}
         bucket, root, _ = self.store.fs.split_path(self.store.path)
         options = {"Bucket": bucket, "Prefix": root, **self.store.fs.req_kw}
+        old_markers = set[Hashable]()
         with suppress(PermissionError):
             while unconfirmed and self.store.fs not in _services_without_upload_listing:
                 page = await _widen_connection_pool(self.store.fs)._call_s3(
@@ -451,9 +457,10 @@ class S3Client(FsspecClient):
                     is_other = unconfirmed.pop(item["UploadId"], None) is None and key in uploads
                     if is_other and other_uploads is not None:
                         other_uploads[item["UploadId"]] = key
-                if not page.get("IsTruncated"):
+                # SeaweedFS omits NextKeyMarker. What a listing does not reach is confirmed below.
+                markers = {name: page.get(f"Next{name}") for name in ("KeyMarker", "UploadIdMarker")}
+                if not (page.get("IsTruncated") and _advance_listing(options, markers, old_markers)):
                     break
-                options.update(KeyMarker=page["NextKeyMarker"], UploadIdMarker=page["NextUploadIdMarker"])
         try:
             with suppress(PermissionError):
                 await self._call_for_uploads(
@@ -487,6 +494,20 @@ class S3Client(FsspecClient):
         # Without the permission to abort, only a lifecycle rule of the bucket can free the parts.
         with suppress(FileNotFoundError, PermissionError):
             await self._call_object("abort_multipart_upload", key, UploadId=upload.id)
+
+
+def _advance_listing(options: dict[str, Any], markers: Mapping[str, Any], old_markers: set[Hashable]) -> bool:
+    """Make options request the page after markers. Return False if that would repeat a page."""
+    values = tuple(markers.values())
+    if not any(values) or values in old_markers:
+        return False
+    old_markers.add(values)
+    options.update({name: value for name, value in markers.items() if value})
+    return True
+
+
+def _make_listing_error(url: str) -> OSError:
+    return OSError(f"the listing of {url} is incomplete, and the service gives no new token to continue it")
 
 
 def make_s3_task_options(options: Mapping[str, Any]) -> dict[str, Any]:
