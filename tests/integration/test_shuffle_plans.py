@@ -1,4 +1,4 @@
-"""How a rechunk of 128 GB is planned on clusters of different sizes. Launches are planned, not run."""
+"""Which blocks a rechunk, a pad and a slice move between nodes. Large launches are planned, not run."""
 
 from math import prod
 
@@ -6,10 +6,11 @@ import numpy as np
 import pytest
 
 import reorder as ro
+from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.redistribution import MAX_PEER_COUNT
 from reorder.driver.frontend.session import Session
 from reorder.primitives.planning import ClusterShape
-from reorder.protocol.grid import decode_chunks, get_chunk_counts
+from reorder.protocol.grid import decode_chunks, get_chunk_counts, split_region
 
 
 def get_fan_in(source, target):
@@ -17,10 +18,7 @@ def get_fan_in(source, target):
     return prod(-(-old // new) for old, new in pairs)
 
 
-@pytest.mark.usefixtures("client")
-@pytest.mark.parametrize(("node_count", "step_count"), [(16, 1), (600, 2)])
-def test_shuffle_takes_two_steps_only_among_many_nodes(monkeypatch, node_count, step_count):
-    cluster = ClusterShape(4800, 1 << 23, shards_per_executor=8, node_count=node_count)
+def plan_versions(monkeypatch, cluster, shape, chunks, new_chunks):
     versions = []
 
     def record_launch(session, launch, *error):
@@ -31,12 +29,35 @@ def test_shuffle_takes_two_steps_only_among_many_nodes(monkeypatch, node_count, 
     with monkeypatch.context() as patches:
         patches.setattr(Session, "cluster_shape", cluster)
         patches.setattr(Session, "get_free_bytes", lambda session: 1 << 50)
+        patches.setattr(MaterializationPolicy, "would_spill", lambda policy, nbytes: False)
         patches.setattr(Session, "exit_launch", record_launch)
-        maps = ro.zeros((240, 8161, 16320), np.float32, chunks=(1, 245, 16320))
-        ro.map_blocks(np.copy, maps, dtype=np.float32).rechunk((-1, 168, 168))
+        maps = ro.zeros(shape, np.float32, chunks=chunks)
+        ro.map_blocks(np.copy, maps, dtype=np.float32).rechunk(new_chunks)
+    return versions
+
+
+@pytest.mark.usefixtures("client")
+@pytest.mark.parametrize(("node_count", "step_count"), [(16, 1), (600, 2)])
+def test_shuffle_takes_two_steps_only_among_many_nodes(monkeypatch, node_count, step_count):
+    cluster = ClusterShape(4800, 1 << 23, shards_per_executor=8, node_count=node_count)
+    versions = plan_versions(monkeypatch, cluster, (240, 8161, 16320), (1, 245, 16320), (-1, 168, 168))
 
     assert len(versions) == 1 + step_count
     assert min(node_count, max(map(get_fan_in, versions, versions[1:]))) <= MAX_PEER_COUNT
+
+
+@pytest.mark.usefixtures("client")
+@pytest.mark.parametrize("node_count", [5, 16, 50])
+@pytest.mark.parametrize("direction", [1, -1], ids=["to_series", "to_maps"])
+def test_one_of_two_steps_stays_on_each_node(monkeypatch, node_count, direction):
+    cluster = ClusterShape(8 * node_count, 1 << 23, node_count=node_count)
+    chunks = [(1, -1, -1), (-1, 36, 36)][::direction]
+    maps, middle, _ = plan_versions(monkeypatch, cluster, (12_000, 721, 1440), *chunks)[::direction]
+
+    for block in range(middle.placement.block_count):
+        parts = split_region(maps.blocks, middle.get_block_region(block))
+        nodes = {maps.placement.get_shard(source) // 8 for source, _ in parts}
+        assert nodes == {middle.placement.get_shard(block) // 8}
 
 
 def get_version(array):

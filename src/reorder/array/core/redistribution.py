@@ -29,6 +29,9 @@ MAX_PEER_COUNT = 128
 
 See journal/measurements/separate-machines.md.
 """
+MAX_REFINEMENT = 3
+MIN_ALIGNED_FRAGMENT_BYTES = 4 * MIN_FRAGMENT_BYTES
+"""The intermediate layout has up to MAX_REFINEMENT times the blocks, if its fragments keep this size."""
 
 
 def get_policy(launch: Launch) -> MaterializationPolicy:
@@ -92,6 +95,28 @@ def _find_middle_chunks(old: Chunks, new: Chunks) -> Chunks:
     return merge_runs((stop - start, 1) for start, stop in pairwise((*fine[:-1:group_size], fine[-1])))
 
 
+def _align_middle_blocks(middle: Grid, old_blocks: Grid, blocks: Grid, node_count: int, nbytes: int) -> Grid:
+    """Give each node whole chunks of the first split axis, so that one of the two steps stays on the node.
+
+    A chunk can be sent only when all of it has been read, so shorter ones leave less to send after the reads.
+    """
+    axis = next((axis for axis, count in enumerate(get_chunk_counts(middle)) if count > 1), 0)
+    coarse, fine = sorted((old_blocks, blocks), key=lambda grid: get_chunk_counts(grid)[axis])
+    bounds = get_bounds(fine[axis])
+    fine_count, count = len(bounds) - 1, get_chunk_counts(middle)[axis]
+    max_count = min(
+        MAX_REFINEMENT * count,
+        fine_count,
+        nbytes // (MIN_ALIGNED_FRAGMENT_BYTES * count_tiles(coarse)),
+    )
+    count = max(max_count // node_count, round(count / node_count)) * node_count
+    if not 0 < count <= fine_count or node_count > MAX_PEER_COUNT:
+        return middle
+    cuts = [bounds[-(-index * fine_count // count)] for index in range(count + 1)]
+    chunks = merge_runs((stop - start, 1) for start, stop in pairwise(cuts))
+    return (*middle[:axis], chunks, *middle[axis + 1 :])
+
+
 def _find_middle_blocks(
     launch: Launch, expression: Expression, old_blocks: Grid, blocks: Grid
 ) -> Grid | None:
@@ -102,7 +127,9 @@ def _find_middle_blocks(
     has_many_peers = min(fan_in, launch.session.cluster_shape.node_count) > MAX_PEER_COUNT
     if fan_in > MAX_FAN_IN and (has_small_fragments or has_many_peers):
         # With the geometric mean of the block counts on each axis, both steps have a fan-in of sqrt(n).
-        return tuple(map(_find_middle_chunks, old_blocks, blocks))
+        middle = tuple(map(_find_middle_chunks, old_blocks, blocks))
+        node_count = launch.session.cluster_shape.node_count
+        return _align_middle_blocks(middle, old_blocks, blocks, node_count, get_nbytes(expression))
     return None
 
 
