@@ -14,7 +14,7 @@ from reorder.primitives.planning import plan_tile_loop
 def add_task(queue, sequence, block, file_name, block_count=2):
     operand = SimpleNamespace(expression=Source((block_count,), "<f8", Payload(file_name)))
     loop = plan_tile_loop((((1, block_count),),), 2)
-    stage = SimpleNamespace(loop=loop, operands=[operand], lazy_operands=True)
+    stage = SimpleNamespace(loop=loop, operands=[operand], lazy_operands=True, writes_scratch=False)
     queue.add_task(task := Task(SimpleNamespace(sequence=sequence), 0, stage, block))
     return task
 

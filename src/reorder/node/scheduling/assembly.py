@@ -6,6 +6,7 @@ from reorder.node.scheduling.task import BlockTask
 from reorder.node.transfer.fetch import PartTarget
 from reorder.node.transfer.serving import needs_lease
 from reorder.primitives.expressions import Stored
+from reorder.primitives.stage import Stage
 from reorder.protocol.grid import Region, get_region_shape, ravel_index
 from reorder.protocol.version import BlockKey, Version
 
@@ -13,16 +14,24 @@ MIN_DIRECT_FRACTION = 1 / 3
 """Of a block. The first part allocates the whole block, whereas the budget for parts counts only them."""
 
 
+def get_copied_version(stage: Stage) -> Version | None:
+    """Return the version that stage only copies into other blocks, as a step of a shuffle does."""
+    if stage.kernel is not None or len(stage.operands) != 1 or len(stage.outputs) != 1:
+        return None
+    source = stage.operands[0].expression
+    return (
+        source.version if type(source) is Stored and source.dtype == stage.outputs[0].version.dtype else None
+    )
+
+
 def plan_part_targets(
     task: BlockTask, reads: dict[BlockKey, tuple[Version, Region]]
 ) -> dict[BlockKey, PartTarget]:
     """Return a target for each large remote part that task would copy to one range of its output."""
     stage, context = task.stage, task.launch.context
-    if stage.kernel is not None or len(stage.operands) != 1 or len(stage.outputs) != 1:
+    if (source := get_copied_version(stage)) is None:
         return {}
     operand = stage.operands[0]
-    if type(operand.expression) is not Stored or operand.expression.dtype != stage.outputs[0].version.dtype:
-        return {}
     targets, direct_bytes = {}, 0
     outer = operand.get_region(stage.loop, stage.loop.get_tile_ranges(task.block))
     for key, (version, region) in reads.items():
@@ -33,7 +42,7 @@ def plan_part_targets(
         ):
             targets[key] = PartTarget(task.allocate_only_output, index * version.dtype.itemsize)
             direct_bytes += nbytes
-    block_bytes = operand.expression.version.get_region_nbytes(outer)
+    block_bytes = source.get_region_nbytes(outer)
     return targets if direct_bytes >= MIN_DIRECT_FRACTION * block_bytes else {}
 
 

@@ -4,6 +4,7 @@ from collections import deque
 from heapq import heapify, heappop, heappush
 
 from reorder.node.scheduling.actions import KillTask, Tick
+from reorder.node.scheduling.assembly import get_copied_version
 from reorder.node.scheduling.scratch import ScratchBudget
 from reorder.node.scheduling.states import (
     DETACHED,
@@ -56,6 +57,8 @@ class IssueQueue:
         self._idle_slots = dict.fromkeys(range(slot_count))
         self.ready: list[Task] = []
         """A heap, which may contain cancelled tasks."""
+        self._ready_copies: deque[Task] = deque()
+        """The tasks of ready that are later steps of a shuffle, and some that have left it."""
         self._idle_writer_slots = list(reversed(range(slot_count, 2 * slot_count)))
         self._ready_writers: list[Task] = []
         """Like ready. No other task starts while one of them waits, which bounds the unwritten blocks."""
@@ -81,6 +84,8 @@ class IssueQueue:
     def add_task(self, task: Task) -> None:
         task.set_state(READY)
         heappush(self._ready_writers if task.stage.writes_scratch else self.ready, task)
+        if task.key[1] and get_copied_version(task.stage) is not None:
+            self._ready_copies.append(task)
 
     def get_oldest_task(self) -> Task | None:
         while self.ready and self.ready[0].state is not READY:
@@ -89,12 +94,22 @@ class IssueQueue:
 
     def pop_issuable_task(self, now: float) -> Task | None:
         """Remove and return the oldest ready task, if there is a slot and memory for it."""
+        while self._ready_copies and self._ready_copies[0].state is not READY:
+            self._ready_copies.popleft()
         if self._ready_writers and self._has_ready_writer():
             return self._pop_writer()
         if not (self._idle_slots and self.ready) or (task := self.get_oldest_task()) is None:
             return None
         if self._budget.is_waiting() or (self.running and not self._can_start(task)):
             return None
+        # Other nodes wait for the copy, and can receive it while this node produces the remaining blocks.
+        if (
+            self._ready_copies
+            and _copies_output(copy := self._ready_copies[0], task)
+            and self._can_start(copy)
+        ):
+            self.remove_task(copy)
+            return copy
         if task.stage.lazy_operands and (sibling := self._find_affine_task(task)) is not None:
             self.remove_task(sibling)
             return sibling
@@ -219,6 +234,7 @@ class IssueQueue:
                 oldest < youngest
                 and (not is_same_stage or (youngest.stage.per_tile and _is_stalled(youngest, tick.now)))
                 and not youngest.launch.command.side_effects
+                and not _copies_output(youngest, oldest)
                 and _has_waited(oldest, tick.now, PREEMPTION_DELAY)
             ):
                 victims.append(slot)
@@ -236,6 +252,13 @@ class IssueQueue:
 
     def has_only_stalled_tasks(self, now: float) -> bool:
         return bool(self.running) and all(_is_stalled(task, now) for task in self.running.values())
+
+
+def _copies_output(task: Task, producer: Task) -> bool:
+    """Return whether task copies an output of the stage of producer. A copy is short and cannot fail."""
+    if task.launch is not producer.launch or (source := get_copied_version(task.stage)) is None:
+        return False
+    return any(output.version.id == source.id for output in producer.stage.outputs)
 
 
 def _get_source_keys(stage: Stage) -> set[bytes]:
