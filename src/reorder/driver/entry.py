@@ -82,6 +82,8 @@ class CachedResult(Struct, eq=False):
     """The plan that frees the blocks while it runs. No other may read them."""
     is_replaced: bool = False
     """The launch of consumer has retired."""
+    has_failed_replacement: bool = False
+    """A node was full during the launch of consumer."""
 
     @property
     def is_on_nodes(self) -> bool:

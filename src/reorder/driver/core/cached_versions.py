@@ -204,6 +204,8 @@ class CachedVersions:
         If there are none, empty the cache, and give the entries their ordinary plans.
         """
         self._close_repair()
+        for result in self._results:
+            result.has_failed_replacement = result.consumer is not None
         window.requeue_entries()
         reads = {result for entry in window.queued if entry.cache_plan for result in entry.cache_plan.reads}
         unused = [result for result in self._results if result.is_on_nodes and result not in reads]

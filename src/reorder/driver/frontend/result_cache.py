@@ -159,8 +159,10 @@ class ResultCache:
         session, queue = self._session, self._session.queue
         items = {key: item for key, item in self._items.items() if item.result.is_readable}
         for key, item in self._items.items():
-            if item.result.is_replaced:
+            if item.result.is_replaced or item.result.has_failed_replacement:
                 self._history.record_replacement(key, item.node)
+            if item.result.has_failed_replacement:  # A later launch would fill the same node.
+                self._history.record_use(key)
         if launch.cached_rechunk is not None:  # The program starts again from the file.
             self._history.forget_key(get_cache_key(launch.cached_rechunk))
         if not queue.batch:  # A launch that is held for forwarding has not filled its items yet.
