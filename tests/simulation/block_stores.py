@@ -211,7 +211,7 @@ class SimulatedStore:
         return False
 
     def get_metrics(self):
-        return {"memory_used_bytes": 0, "disk_used_bytes": 0}
+        return {"memory_used_bytes": 0, "disk_used_bytes": 0, "spilled_bytes": 0}
 
     def get_unbacked_bytes(self):
         return 0

@@ -316,7 +316,16 @@ class Scheduler:
         # A ReleaseTask frees its block only once every task before it has been admitted.
         if has_backlog and not task.launch.releases_blocks:
             return False
-        return count < self._max_admitted and self._resolver.fetched_bytes <= self._max_fetch_bytes
+        return count < self._max_admitted and self._can_fetch_more()
+
+    def _can_fetch_more(self) -> bool:
+        """On a nearly full node, the inputs of waiting tasks leave storage for the tasks that run."""
+        if not (fetched_bytes := self._resolver.fetched_bytes):
+            return True
+        member, metrics = self._context.member, self._store.get_metrics()
+        used_bytes = metrics["memory_used_bytes"] + metrics["spilled_bytes"]
+        free_bytes = member.memory_bytes + member.disk_bytes - used_bytes
+        return fetched_bytes <= min(self._max_fetch_bytes, free_bytes / 2)
 
     def _admit_task(self, task: Task) -> None:
         self._admitted_release_count += type(task) is ReleaseTask
