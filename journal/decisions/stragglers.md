@@ -72,3 +72,12 @@ used to set for good. Three hosts of 8 executors that share 80 MB/s, with 40 sle
 - **A hung task that writes** gets no backup and gives no evidence, so `to_zarr` straight from a file still waits for a read that hangs.
 - **Stages with fewer blocks than nodes** give a peer no time to compare with, so each hang costs 5 s: a small shuffle through scratch took 21 s.
 - A demotion and its end each start an epoch, which empties the cache of rechunks. A demoted node that has children in the retire tree still forwards their commands.
+
+## Cost on a healthy cluster
+
+Alternating runs with and without all of the above, on 4 cores of a loaded machine. The ranges overlap, so a cost of a few percent would not show.
+
+| | Without | With |
+| --- | --- | --- |
+| `two_hosts`, 0.5 GB, CPU-seconds of the whole benchmark | 87.1, 89.6, 81.4 | 89.2, 85.2, 87.8 |
+| T5 on 4 nodes, million tasks/s | 0.94, 1.05, 1.60 | 0.95, 1.14, 1.35 |
