@@ -8,12 +8,7 @@ import reorder as ro
 from reorder.primitives.expressions import Graph, Scan, iterate_nodes
 from reorder.protocol.grid import get_bounds
 
-pytestmark = [
-    pytest.mark.long,
-    pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="the planner chooses cells of a few elements"
-    ),
-]
+pytestmark = pytest.mark.long
 
 
 @pytest.fixture(scope="module")
@@ -34,6 +29,7 @@ def count_scan_repetitions(array):
     return max(counts, default=1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a nested Graph gets cells of a few elements")
 def test_scan_of_a_graph_along_another_axis_has_long_cells(cluster, tmp_path):
     def run_program(values):
         values.swapaxes(0, 1)[np.random.default_rng(100007).random(6) < 0.85] = -43
@@ -53,7 +49,7 @@ def test_scan_of_a_graph_along_another_axis_has_long_cells(cluster, tmp_path):
         np.testing.assert_array_equal(actual, run_program(values))
 
 
-def test_scans_stay_a_tree_if_only_tiny_cells_fit(cluster, tmp_path):
+def test_scans_take_whole_lanes_if_only_tiny_cells_fit(cluster, tmp_path):
     """Half of a row takes 62,480 bytes, and a cell may take 62,500."""
     zarr.create_array(tmp_path, data=(expected := np.ones((24, 15620), np.int64)), chunks=(2, 1000))
     with ro.connect(cluster):

@@ -47,6 +47,11 @@ MIN_GROWTH_GAIN = 1.1
 MAX_CELL_EXCESS = 4
 """A cell may exceed the limit of a task by this factor, if a smaller one would repeat work too often."""
 
+MAX_LANE_EXCESS = 8
+"""The same for a cell with a scan, which no shorter cell makes smaller."""
+
+MAX_CELLS_PER_LANE = 128
+
 MAX_AMPLIFICATION = 2.0
 
 
@@ -90,7 +95,10 @@ def fold_kernels(cluster: ClusterShape, expression: Expression) -> Graph | None:
         bases = [item for item in count.graphs if item.steps[0] is graph.steps[0]]
         if bases and _can_inherit_cells(base := max(bases, key=lambda item: len(item.steps)), graph):
             return replace(graph, cells=base.cells)
-        if cells := _plan_cells(graph, get_state_limit(cluster)):
+        cells = _plan_cells(graph, get_state_limit(cluster))
+        if cells and _needs_whole_lanes(graph, cells):
+            cells = _plan_cells(graph, get_state_limit(cluster), includes_lanes=True)
+        if cells:
             return replace(graph, cells=cells)
     return None
 
@@ -119,20 +127,48 @@ class _CellCost(NamedTuple):
     """Of the largest region of a step or an operand."""
 
 
-def _measure_cell(graph: Graph, lengths: Sequence[int]) -> _CellCost:
-    starts = [(size - length) // 2 for size, length in zip(graph.shape, lengths, strict=True)]
-    region = tuple([(start, start + length) for start, length in zip(starts, lengths, strict=True)])
-    return _measure_region(graph, region)
+def _measure_cell(graph: Graph, lengths: Sequence[int], includes_lanes: bool) -> _CellCost:
+    """includes_lanes counts what a scan passes before the cell, which is most for a cell at an end."""
+
+    def measure_position(half_count: int) -> _CellCost:
+        starts = [
+            (size - length) * half_count // 2 for size, length in zip(graph.shape, lengths, strict=True)
+        ]
+        spans = [(start, start + length) for start, length in zip(starts, lengths, strict=True)]
+        return _measure_region(graph, tuple(spans), includes_lanes)
+
+    cost = measure_position(1)
+    if includes_lanes:
+        return cost._replace(nbytes=max(cost.nbytes, measure_position(0).nbytes, measure_position(2).nbytes))
+    return cost
 
 
-def _measure_region(graph: Graph, region: Region) -> _CellCost:
+def _needs_whole_lanes(graph: Graph, cells: Grid) -> bool:
+    """Return whether cells are so short that the scans, which start at index 0 for each, repeat too often.
+
+    Each nested Graph multiplies the work. Above one, short cells let admission see that and refuse the
+    launch, which would otherwise run for minutes. See journal/bugs/slow-nested-scans.md.
+    """
+    axes = {step.rule.axis for step in graph.steps if type(step) is Scan and step.shape == graph.shape}
+    return any(len(get_bounds(cells[axis])) > MAX_CELLS_PER_LANE for axis in axes) and not any(
+        _count_kernels(operand).graphs for operand in graph.operands
+    )
+
+
+def _has_scan(graph: Graph) -> bool:
+    return any(type(step) is Scan for step in graph.steps)
+
+
+def _measure_region(graph: Graph, region: Region, includes_lanes: bool = False) -> _CellCost:
     element_count = nbytes = 0
     for index, demands in plan_demands(graph.steps, region).items():
-        size = sum([prod(get_region_shape(demand.region)) for demand in demands])
+        node = graph.operands[~index] if index < 0 else graph.steps[index]
+        regions = [demand.region for demand in demands]
+        if includes_lanes and index >= 0 and type(node) is Scan:  # Without carries, it starts at index 0.
+            regions = [node.get_child_regions(item)[0][1] for item in regions]
+        size = sum([prod(get_region_shape(item)) for item in regions])
         element_count += size * (index >= 0)
-        nbytes = max(
-            nbytes, size * (graph.operands[~index] if index < 0 else graph.steps[index]).dtype.itemsize
-        )
+        nbytes = max(nbytes, size * node.dtype.itemsize)
     return _CellCost(element_count / prod(get_region_shape(region)), nbytes)
 
 
@@ -141,18 +177,18 @@ def _can_keep_cells(graph: Graph, max_bytes: int) -> bool:
 
     The centered cell of _measure_cell can straddle tiles of that function, which graph.cells do not.
     """
-    if not graph.is_verified or any(type(step) is Scan for step in graph.steps):
+    if not graph.is_verified or _has_scan(graph):
         return False
     spans = [max(pairwise(get_bounds(chunks)), key=lambda span: span[1] - span[0]) for chunks in graph.cells]
     cost = _measure_region(graph, tuple(spans))
     return cost.nbytes <= max_bytes and cost.work <= len(graph.steps)
 
 
-def _plan_cells(graph: Graph, max_bytes: int) -> Grid | None:
+def _plan_cells(graph: Graph, max_bytes: int, includes_lanes: bool = False) -> Grid | None:
     """Lengthen graph.cells along halos and lanes, and shorten them along other axes until they fit."""
     max_bytes //= 4  # A kernel holds its operand, its result and an earlier step, beside its temporaries.
     lengths = list(map(get_max_chunk, graph.cells))
-    cost = _measure_cell(graph, lengths)
+    cost = _measure_cell(graph, lengths, includes_lanes)
 
     def resize_cell(axis: int, length: int) -> list[int]:
         return [*lengths[:axis], length, *lengths[axis + 1 :]]
@@ -160,7 +196,7 @@ def _plan_cells(graph: Graph, max_bytes: int) -> Grid | None:
     for axis, size in reversed(list(enumerate(graph.shape))):
         while lengths[axis] < size:
             longer = resize_cell(axis, size if 3 * lengths[axis] > size else 2 * lengths[axis])
-            new_cost = _measure_cell(graph, longer)
+            new_cost = _measure_cell(graph, longer, includes_lanes)
             if MIN_GROWTH_GAIN * new_cost.work > cost.work and new_cost.nbytes > min(
                 MIN_CELL_BYTES, max_bytes
             ):
@@ -169,14 +205,14 @@ def _plan_cells(graph: Graph, max_bytes: int) -> Grid | None:
     least_work = cost.work
     while cost.nbytes > max_bytes:
         halves = [resize_cell(axis, -(-length // 2)) for axis, length in enumerate(lengths) if length > 1]
-        costs = [(_measure_cell(graph, item), item) for item in halves]
+        costs = [(_measure_cell(graph, item, includes_lanes), item) for item in halves]
         if not (smaller := [item for item in costs if item[0].nbytes < cost.nbytes]):
             break
         new_cost, shorter = min(smaller)
         if new_cost.work > MAX_AMPLIFICATION * least_work and cost.nbytes <= MAX_CELL_EXCESS * max_bytes:
             break
         lengths, cost = shorter, new_cost
-    if cost.nbytes > MAX_CELL_EXCESS * max_bytes:
+    if cost.nbytes > (MAX_LANE_EXCESS if includes_lanes else MAX_CELL_EXCESS) * max_bytes:
         return graph.cells if _can_keep_cells(graph, MAX_CELL_EXCESS * max_bytes) else None
     return tuple(map(_resize_chunks, graph.cells, lengths))
 
