@@ -1,6 +1,7 @@
 """C1: a checkpoint of the main job's results beside to_zarr, and again after 1% of them has changed.
 
 The change is a slab along each axis in turn. Rounds alternate the order of the two writers.
+--periodic-steps then measures the time that automatic checkpoints add to a loop, at an interval of 0.
 """
 
 import statistics
@@ -72,7 +73,26 @@ def run_round(client: ro.Client, url: str, results: dict[str, ro.Array], is_reve
     return run
 
 
+def measure_periodic_overhead(url: str, shape: tuple[int, ...], node_count: int, step_count: int) -> float:
+    """Return the time in checkpoints, divided by the other time. The first one is not counted."""
+    with (
+        ro.LocalCluster(node_count, checkpoint=url, checkpoint_interval=0) as local_cluster,
+        ro.connect(local_cluster) as client,
+    ):
+        state = ro.random.default_rng(0).random(shape, np.float32).persist()
+        client.publish("state", state)
+        write_changes, durations = client._checkpointer.write_changes, []
+        client._checkpointer.write_changes = lambda: durations.append(measure_call(write_changes)["seconds"])
+        start = time.perf_counter()
+        for _ in range(step_count):
+            client.publish("state", state := np.sqrt(state + np.roll(state, 1, axis=0)))
+        total_seconds, seconds = time.perf_counter() - start, sum(durations)
+        print_line(f"{len(durations)} periodic checkpoints take {seconds:.2f} s of {total_seconds:.2f} s")
+    return seconds / (total_seconds - seconds)
+
+
 @click.command(help=__doc__)
+@click.option("--periodic-steps", "step_count", type=click.IntRange(min=0), default=0, show_default=True)
 @click.option("--shape", type=int, nargs=3, default=SHAPE, show_default=True)
 @click.option("--tile-shape", type=int, nargs=2, default=TILE_SHAPES["T2"], show_default=True)
 @click.option("--rounds", "round_count", type=click.IntRange(min=1), default=5, show_default=True)
@@ -118,7 +138,14 @@ def main(output: Path | None, **options: Any) -> None:
         print_line(f"{name:<16}{figures['seconds']:7.2f} s {figures['cpu_seconds']:7.2f} CPU-seconds {size}")
     time_ratio = medians["checkpoint"]["seconds"] / medians["to_zarr"]["seconds"]
     print_line(f"A checkpoint takes {time_ratio:.2f} times as long as to_zarr")
-    write_report("checkpoints C1", {"time_ratio": time_ratio, "medians": medians, "runs": runs}, output)
+    report = {"time_ratio": time_ratio, "medians": medians, "runs": runs}
+    if options["step_count"]:
+        with TemporaryDirectory(dir=options["directory"]) as url:
+            overhead = report["periodic_overhead"] = measure_periodic_overhead(
+                url, options["shape"], options["node_count"], options["step_count"]
+            )
+        print_line(f"Periodic checkpoints add {overhead:.1%}")
+    write_report("checkpoints C1", report, output)
 
 
 if __name__ == "__main__":
