@@ -27,7 +27,7 @@
 ## Limits
 
 - Nothing else runs during a refill, and it reads the lost blocks of all live arrays, whether or not the program uses them.
-- The blocks must fit. With two of four nodes left, an array of 59% of the earlier capacity was refilled, and one of 77% was not.
+- The blocks must fit beside the reserve that a repair leaves. Without it, a refill that did not fit left no space for any task. With two of four nodes left, an array of 59% of the earlier capacity was refilled, and one of 77% was not (both before the reserve).
 - One damaged object ends the refill of its array from that source, also for the lost blocks that had not been read.
 - A checkpoint of a part of an array refills nothing, and no hold keeps a checkpoint for a refill.
 

@@ -1,9 +1,11 @@
 """A refill stores the lost blocks on the remaining nodes."""
 
+import numpy as np
 import pytest
 
 import reorder as ro
 from tests.faults.test_refill import kill_holders
+from tests.support import wait_until
 
 
 @pytest.mark.long
@@ -18,4 +20,6 @@ def test_checkpointed_array_that_no_longer_fits_is_read_from_its_checkpoint(tmp_
         expected = float(array.max())
         client.checkpoint(tmp_path, {"array": array})
         kill_holders(cluster, client)
+        wait_until(lambda: client.get_stats()["refills"])
+        assert float(ro.asarray(np.arange(1000)).sum()) == 499_500  # The refill has left space for tasks.
         assert float(array.max()) == expected

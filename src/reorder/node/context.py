@@ -18,6 +18,8 @@ from reorder.protocol.version import Placement, Version
 from reorder.storage.interface import Buffer, Store
 
 MAX_CACHED_PLACEMENTS = 256
+RESERVE_FRACTION = 0.05
+"""Of memory plus disk. Repairs and refills leave it free in memory, so that tasks run on a full cluster."""
 
 
 class NodeNetwork(EpochNetwork):
@@ -49,6 +51,8 @@ class EpochContext:
         self.epoch = view.epoch
         self.index = index
         self.member = view.members[index]
+        memory_bytes, disk_bytes = self.member.memory_bytes, self.member.disk_bytes
+        self.reserve_bytes = int(min(RESERVE_FRACTION * (memory_bytes + disk_bytes), memory_bytes // 8))
         self.network = NodeNetwork(network)
         self.store = store
         self.bulk = bulk

@@ -106,8 +106,9 @@ class Task(InputSet):
     def allocate_outputs(self) -> None:
         """Raise StorageFullError if they do not fit. release_buffers frees those that did."""
         store = self.launch.context.store
+        spare_bytes = self.launch.context.reserve_bytes if self.launch.command.is_refill else 0
         for nbytes in self.get_output_sizes()[len(self.output_buffers) :]:
-            self.output_buffers.append(store.allocate(nbytes))
+            self.output_buffers.append(store.allocate(nbytes, spare_bytes))
 
     def allocate_only_output(self) -> Buffer:
         """Return the same buffer until release_buffers."""

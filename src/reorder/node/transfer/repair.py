@@ -23,8 +23,6 @@ from reorder.protocol.version import BlockKey, Version
 
 MAX_REPAIR_BYTES = 1 << 25
 MAX_REPAIR_TRANSFERS = 64
-RESERVE_FRACTION = 0.05
-"""Of memory plus disk. A repair leaves it free in memory, so that tasks still run on a full cluster."""
 REPAIR_RETRY_SECONDS = 5.0
 """After a repair has found no space."""
 
@@ -61,8 +59,6 @@ class Repair:
         self._retry_time = 0.0
         self._complete_shards: list[int] = []
         """Shards that have no pending block and have not been reported."""
-        memory_bytes, disk_bytes = context.member.memory_bytes, context.member.disk_bytes
-        self._reserve_bytes = int(min(RESERVE_FRACTION * (memory_bytes + disk_bytes), memory_bytes // 8))
         self._draining_sources = DrainingSources(context.view)
         self._endangered_shards = self._draining_sources.by_shard.keys() & context.primary_shards
         held_blocks = list(context.iterate_held_blocks(catalog.versions.values()))
@@ -189,7 +185,7 @@ class Repair:
             self._waiters.announce_failure(key, failure)
         elif sources:
             is_endangered = version.placement.get_shard(block) in self._endangered_shards
-            spare_bytes = 0 if is_endangered else self._reserve_bytes
+            spare_bytes = 0 if is_endangered else self._context.reserve_bytes
             copy = self._copier.start_copy(
                 version, block, sources[0], is_repair=True, spare_bytes=spare_bytes
             )
