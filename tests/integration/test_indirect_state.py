@@ -312,6 +312,19 @@ def test_a_process_that_an_import_starts_neither_blocks_nor_outlives_the_compari
             time.sleep(0.01)
 
 
+@pytest.mark.parametrize("parameters", ["tile", "tile, unused=0"])
+@pytest.mark.parametrize("is_launched_before", [False, True])
+def test_the_first_attribute_of_a_packages_function_arrives(install_module, parameters, is_launched_before):
+    source = f"def add({parameters}): return tile + getattr(add, 'offset', 1)"
+    module = install_module(f"function_attribute_{len(parameters)}_{is_launched_before}", source)
+    if is_launched_before:
+        assert get_values(module.add) == {1}
+    module.add.offset = 2
+    assert get_values(module.add) == {2}
+    del module.add.offset
+    assert get_values(module.add) == {1}
+
+
 def test_the_constants_of_unittest_mock_are_no_patches(client):
     assert get_values(lambda tile: tile + (mock.call(1) == mock.ANY)) == {1}
 

@@ -106,7 +106,8 @@ class ChangeDetector:
 
 class _Snapshot(NamedTuple):
     value: object
-    value_type: type
+    identity: object
+    """The result of _read_identity."""
     members: Members
 
 
@@ -127,7 +128,7 @@ class ValueWatch:
     def _watch_object(self, value: Any, members: Members | None) -> None:
         self._detector.watch_object(value, members is not None, value)
         if members is not None:
-            self._snapshots[id(value)] = _Snapshot(value, type(value), members)
+            self._snapshots[id(value)] = _Snapshot(value, _read_identity(value), members)
             self._reference_counts.update(map(id, members.values()))
             self._reference_counts.update(id(key[0]) for key in members if type(key) is tuple)
         for member in (members or {}).values():
@@ -137,14 +138,15 @@ class ValueWatch:
     def has_changed(self) -> bool:
         """Once this has returned True, the watch must not be used again."""
         for owner in self._detector.take_changes():
-            if is_code(owner) or id(owner) not in self._snapshots or len(self._snapshots) > self._max_count:
+            if id(owner) not in self._snapshots or len(self._snapshots) > self._max_count:
                 return True
-            (_, owner_type, old), new = self._snapshots[id(owner)], read_members(owner)
-            if type(owner) is not owner_type or new is None or not self._accept_members(old, new):
+            (_, identity, old), new = self._snapshots[id(owner)], read_members(owner)
+            if _read_identity(owner) != identity or new is None or not self._accept_members(old, new):
                 return True
-            if not (copies := [new[key] for key in new if new[key] is not old[key]]):
+            copies = [new[key] for key in new if new[key] is not old[key]]
+            if not (copies or is_code(owner)):  # Pickling creates __annotations__ and __slotnames__.
                 return True  # The change is not one of the members.
-            self._snapshots[id(owner)] = _Snapshot(owner, owner_type, new)
+            self._snapshots[id(owner)] = _Snapshot(owner, identity, new)
             self._reference_counts.update(map(id, copies))
         return False
 
@@ -166,10 +168,16 @@ class ValueWatch:
         digest, members = compute_value_digest(old), read_members(new)
         if type(new) is not type(old) or members is None or not digest or digest != compute_value_digest(new):
             return False
-        self._snapshots[id(new)] = _Snapshot(new, type(new), members)  # This refuses a cycle.
+        self._snapshots[id(new)] = _Snapshot(new, _read_identity(new), members)  # This refuses a cycle.
         is_equal = self._accept_members(self._snapshots[id(old)].members, members)
         self._watch_object(new, members)
         return is_equal
+
+
+def _read_identity(value: object) -> object:
+    if type(value) is FunctionType:
+        return value.__code__, value.__module__, value.__name__, value.__qualname__
+    return id(type(value))
 
 
 def _is_same_value(first: object, second: object) -> bool:

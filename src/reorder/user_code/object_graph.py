@@ -180,12 +180,12 @@ def read_members(value: Any) -> Members | None:
 
 
 def _read_function_members(function: FunctionType) -> Members | None:
-    members: Members = {
-        name: item
-        for name in ("__defaults__", "__kwdefaults__", "__closure__", "__dict__")
-        if (item := getattr(function, name))
-    }
-    return members if members and is_inspected_module(function.__module__) else None
+    """An empty __dict__ is a member too, since it receives the function's first attribute."""
+    if not is_inspected_module(function.__module__):
+        return None
+    names = ("__defaults__", "__kwdefaults__", "__closure__")
+    members: Members = {name: item for name in names if (item := getattr(function, name))}
+    return members | {"__dict__": function.__dict__}
 
 
 def _read_attributes(value: object) -> Members:
