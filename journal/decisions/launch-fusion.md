@@ -110,3 +110,28 @@ halo, the global mean and the writer, which read across tiles. It would also cha
   climatology and regression (1.4 of 6.2 CPU-seconds), the writer (1.1) and the stencil (0.8).
 - **Launches that cannot fuse** are still slower than in release 0.1: T5 has 0.6 of its rate, and T6's blocking variant takes 1.5 to 2 times
   as long. See `../measurements/executor-costs.md`.
+
+## Functions that seed their own generator
+
+Since only provably stateless functions fuse, T6 took 1.5x and 2x the time of release 0.3: its function draws a duration from `random.Random(hash(...))`.
+`default_rng([seed, *block_id])` is the usual way to draw per tile, and leaves no state either.
+
+| Option | Verdict |
+| --- | --- |
+| Allow the modules, and detect a use of the global generators in each task | Rejected. The driver would plan on a proof that `np.random.normal()` breaks in every task |
+| Prove that the seed is not `None` | Rejected. A seed is usually a variable |
+| The modules may only be followed by a constructor with an argument, and the executor reports a use of entropy | Chosen. A chain that reports a property is undone, as before |
+
+Callers that no executor checks, such as the one that omits a function's cache entries, use `is_deterministic`, which refuses generators.
+
+`precision_cost --nodes 6 --workload short`, in seconds, on 3 loaded cores, alternating twice:
+
+| | Blocking | Runahead | Deferred |
+| --- | --- | --- | --- |
+| Release 0.3 | 1.87, 1.58 | 0.67, 0.54 | 0.35, 0.32 |
+| Before | 2.37, 2.00 | 1.60, 1.12 | 1.34, 1.06 |
+| After | 1.76, 1.38 | 0.48, 0.41 | 0.33, 0.27 |
+| Release 0.3, on 8 cores of an idle machine, three times | 1.18, 1.30, 1.22 | 0.41, 0.42, 0.40 | 0.26, 0.28, 0.25 |
+| After, alternating with it | 1.15, 1.17, 1.33 | 0.37, 0.39, 0.46 | 0.24, 0.27, 0.34 |
+
+A function that is not stateless, such as one of SciPy, still does not fuse.

@@ -19,4 +19,4 @@ the entry that lists what was tried.
 | T3: about 27x, not 40x | 69 ms against 36 ms for the function on 16 cores | Not profiled after fusion | Profile the launches that precede a loop's first chain (`../decisions/launch-fusion.md`) |
 | T4's p99: 3.6 to 4.8 ms, against 1.4 to 2.3 ms in release 0.2 | The p50 is half of release 0.2's | It came with fusion: probably the launch that waits for a whole chain | Limit a chain's duration (`../decisions/launch-fusion.md`) |
 | T5 and T6 where launches cannot fuse: 0.6x the rate of release 0.1, and blocking launches 1.5x to 2x as slow | None in hardware: it is interpreter time | The comparison of captured state is 22% of an executor's task, and polling costs on crowded hosts | Make that comparison cheaper; measure on 1,000 machines (`executor-costs.md`) |
-| B1: 2.06x, not 3x, and five of 23 below 1.2x. Ten analyses that nothing was tuned to: 1.50x, and 0.59x at worst | On a plain reduction the best peer is within 2x of decoding alone, so 3x is impossible there | Zstandard decoding, which every system pays | Do not replicate an array that only a writer reads; let streaming blocks be stolen; make a scan lazy under a selection (`xarray-from-files.md`) |
+| B1: 1.93x, not 3x, and 0.89x at worst. The ten further analyses: 1.60x, and 0.99x at worst | On a plain reduction the best peer is within 2x of decoding alone, so 3x is impossible there | Zstandard decoding, which every system pays | Do not replicate an array that only a writer reads; let streaming blocks be stolen; make a scan lazy under a selection (`xarray-from-files.md`) |

@@ -289,3 +289,26 @@ store in 18 ms. The bound is that opening, plus the codec's time divided by 6 co
 
 For these six, 3x is below the bound. **None of the five analyses under 1.2x is shown to be within 15% of its roofline.** `average_files` spends 0.8 s
 in the client, in xarray's code per file and in our fingerprints, while the executors are idle. The slow node keeps its blocks.
+
+## Release 0.5
+
+The method is that of the last section; `docs/reference/performance.md` has the tables. **The targets of 3x and 2x, and of none below 1x, are
+missed:** 1.93x on the 23 (worst: `write_rechunked`, 0.89x) and 1.60x on the ten (worst: `accumulate_degree_days`, 0.99x). The group of seven with
+`write_rechunked` hit a time limit, so its rows are single timed runs, whose results were verified in a separate run. In the next, incomplete round that
+analysis took 1.36 s against Dask's 1.37. The series did not alternate with release 0.3, so its difference from 2.06x is not established.
+
+The worst analyses were profiled on 3 loaded cores, with 3 hosts of one executor. Three of the ten held-out analyses guided a fix, and no longer count as untuned.
+
+| Change | Analysis | Before | After |
+| --- | --- | --- | --- |
+| A read counts the bounding box of its regions in each block, which is what travels, and so compacts a sparse selection on the nodes | Four steps of whole series | 284 MB, 0.18 s | 1 MB, 0.015 s |
+| | `accumulate_degree_days` | 536 MB sent | 253 MB |
+| A mean compares all elements only of the series that end as they begin. In rounded data nearly every strip has one, and the whole strip was compared by NumPy's slow loop over short axes | `coarsen_to_store` | 4.9 to 5.2 CPU-s | 2.3 to 2.5 |
+| `argmax` along an outer axis takes the maximum of ranks, without a transposition | `find_warmest_day` | 1.9 to 2.0 CPU-s | 1.5 |
+| A formula blends the signs of NaN only if they differ | `apply_stencil` | 2.9 to 3.0 CPU-s | 2.5 to 2.6 |
+
+The CPU times also include other changes of the same days to built-in kernels, and are two runs each.
+
+**What stands in the way** is the codec, as the share of the nodes' samples: decoding is 82% to 92% in `select_stations`, 74% in `count_hot_days`, and 64% in
+`reduce_derived`, `average_variables` and `compute_error`. Encoding and decoding are 68% of `write_rechunked`, which also sends 634 MB. Of those, 379 MB are the second
+copy of a variable that the program still holds. `compute_eulerian_mean` decodes four variables' worth where the peers decode two.
