@@ -104,8 +104,7 @@ With one of five nodes killed at memory 4, against 10.2 s undisturbed:
 
 ## Left
 
-- A new epoch empties the cache, so a loss can double the job's time. Each block of a rechunk needs the whole archive, so keeping the others would save the
-  shuffle and the functions of the other tiles, but no read.
+- A new epoch emptied the cache, which [a repair](cache-repair.md) now avoids. [Faces](block-faces.md) have since removed the cost of the halo.
 - A function that fails while it replaces its input costs one more read.
 - A rechunk of which less than one copy fits is not cached in part. It needs scratch.
 - A rechunk that only one reduction follows now pays for a shuffle, as a stored one always has: 0.8 s against 0.55 s for 1 GB.

@@ -88,8 +88,7 @@ and 138 kills gave no wrong value and no error.
 
 ## Left
 
-- A new epoch empties the whole cache, although the loss of one of many nodes takes few blocks. A launch that was using it
-  also loses its finished passes. Next: list the missing blocks as the restricted replay does, and compute only those.
+- A launch that was using the cache loses its finished passes in a new epoch. The cache itself is now [repaired](cache-repair.md).
 - The climatology and the regression read a rechunked file by its chunks, three times, and buffer nothing that could be kept.
 - With tiles of 66 MB on nodes of 512 MiB, a reduction of a recomputed result reaches 101% to 120% of `memory_limit`, with
   the cache or without (`benchmarks.operation_memory --input cached`). The task takes 225 to 260 MB, beside an arena that
