@@ -17,6 +17,7 @@ from moto.moto_server.werkzeug_app import create_backend_app
 from werkzeug.serving import make_server
 from werkzeug.wrappers import Request, Response
 
+from reorder.confinement.fork import fork_confined
 from reorder.files.object_store import fsspec_clients, range_groups, s3_transfers
 from reorder.files.object_store.block_store import open_block_store
 from reorder.files.object_store.event_loop import wait_for
@@ -159,6 +160,17 @@ def test_forked_process_has_no_connection_of_its_parent(service, url):
     if not (pid := os.fork()):
         os._exit(len(s3_transfers._transfers))
     assert os.waitpid(pid, 0)[1] == 0
+
+
+def test_idle_connection_does_not_end_a_confined_fork(service, url):
+    origin = "http", service.options["endpoint_url"].removeprefix("http://")
+    transfers = make_store_client(url, service.options)._get_transfers()
+    (connection := transfers._take_connection(*origin)).connect()  # This server keeps no connection alive.
+    transfers._idle_connections[origin].append(connection)
+    del transfers, connection
+    if not (fork := fork_confined(1 << 28, 30)).pid:
+        os._exit(7)
+    assert fork.reap() == 7
 
 
 @pytest.mark.parametrize("is_direct", [False, True])

@@ -57,6 +57,8 @@ _TEMPLATE_OPTIONS: dict[str, dict[str, Any]] = {
 
 _transfers: dict[Any, "S3Transfers | None"] = {}
 _transfers_lock = threading.Lock()
+_inherited_transfers: list[object] = []
+"""Are never freed, because the finalizer of an open socket makes a system call that ends a confined fork."""
 
 
 class TransferError(Exception):
@@ -276,6 +278,7 @@ def _forget_transfers() -> None:
     """A forked process must not share connections with its parent."""
     global _transfers_lock
     _transfers_lock = threading.Lock()
+    _inherited_transfers.extend(_transfers.values())
     _transfers.clear()
 
 
