@@ -61,7 +61,7 @@ Shares are of 4,359 `py-spy` samples of both nodes' processes at d85f6a89. The j
 | The subtraction's separate hash | 2% | Hashing each strip |
 | A mispredicted stencil replaces up to all executors; in the xarray version always 32 | About 0.3 s, if it costs what the error's did | Not predicting such a function past a launch that may fail. The xarray case was not traced |
 
-None of these was built. On six cores of a loaded machine, `perf` gave the kernel 20% after the changes, of which 5% allocate and zero pages.
+[passes-of-the-main-job.md](passes-of-the-main-job.md) has what was built later. On six cores of a loaded machine, `perf` gave the kernel 20% after the changes, of which 5% allocate and zero pages.
 
 ## Wrong guesses
 

@@ -29,6 +29,20 @@ affected stages in the third job of a cluster, one run each; equal runs differ b
 The contraction's strips gain nothing on this processor. They stay because they remove temporaries of the size of a block, and an
 [earlier measurement](main-job-on-32-cores.md) on 32 memory-bound cores gave them 1 s of 7.
 
+## Together
+
+`beyond_memory --cores 4 --rounds 1 --warmups 1`, with `--steps 240 --tile-bytes 31300000 --memory 10` for M6's layout (but a compressed
+archive) and `--steps 1000 --grid 378 756 --memory 5` for ERA5's. The two commits ran in turn, three times, on the loaded Xeon, and every
+result was verified. 9d12f51a also has other changes, to the cache and the shuffle among them. **Neither 32 cores nor Dask were measured**,
+and these gains are too small for M6's target.
+
+| Layout | Version | 49ff846a, s | 9d12f51a, s | 49ff846a, CPU-s/GB | 9d12f51a, CPU-s/GB |
+| --- | --- | --- | --- | --- | --- |
+| M6 | Arrays | 6.12, 5.99, 5.97 | 5.46, 5.55, 5.28 | 19.5, 19.7, 18.8 | 17.5, 18.1, 17.4 |
+| M6 | xarray | 7.14, 7.59, 7.61 | 6.07, 6.19, 5.70 | 23.3, 24.4, 24.3 | 19.9, 20.5, 18.8 |
+| ERA5 | Arrays | 8.42, 7.96, 6.87 | 6.12, 6.10, 5.70 | 20.9, 20.1, 17.3 | 18.2, 17.7, 17.0 |
+| ERA5 | xarray | 10.74, 10.49, 9.30 | 5.49, 5.82, 5.45 | 23.9, 23.9, 21.4 | 17.1, 17.6, 16.7 |
+
 ## Reruns
 
 A function whose result is not stored ran one tile twice in each executor, for each set of arguments. With 72 tiles on 32 executors that
