@@ -2,11 +2,28 @@
 
 `benchmarks.beyond_memory --cores 4 --scratch DIR`: 4.15 GB in ERA5's layout, 72 tiles of 64 MB, two hosts without disks.
 
+## The second design on an idle machine
+
+Three verified runs on 32 EPYC cores, with the six settings side by side on four cores each. The first run of each was its slowest.
+
+| Memory | Scratch | System | Seconds | CPU-s/GB | Read | Written |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.5 | `/dev/shm` | Arrays | 38.0, 31.0, 31.1 | 26 | 5.1 | 2.7 |
+| 0.5 | `/dev/shm` | xarray | 37.5, 33.1, 33.7 | 25 | 4.6 | 2.0 |
+| 0.5 | `/dev/shm` | Dask, `p2p-compressed` | Over 70, three times | | | |
+| 0.25 | `/dev/shm` | Arrays | 59.4, 53.0, 48.7 | 27 | 5.1 | 2.7 |
+| 0.25 | `/dev/shm` | xarray | 58.1, 48.8, 48.0 | 26 | 4.6 | 2.0 |
+| 0.5 | Disk | Arrays | 39.6, 34.3, 33.3 | 27 | 4.9 | 2.6 |
+
+The limit of 10 on the bytes is met. It owes much to the land mask: values that do not compress would give about 12 for the arrays. Dask took 52 to 62 s in
+[earlier runs](main-job-under-memory-limits.md), and why it did not finish now was not examined. Against those, the ratios are 1.7 and 1.6, so the
+target of 2 does not count as met. At memory 0.25 the xarray version has not become faster.
+
 ## Each change of the second design
 
 The array version on 2.08 GB in tiles of 32 MB, memory 0.5, scratch in `/dev/shm`. Single runs on a machine with a load of 15 to 30, each with
 the changes above it. The probe of these runs ended the lookahead, so the filters took two passes in the first three rows, which the
-byte counts exclude. They also exclude the station series, which read the array once more when they are gathered.
+times include and the byte counts do not. Both exclude the station series, which read the array once more when they are gathered.
 
 | Change | Seconds | CPU-s | Cores busy | Read | Written |
 | --- | --- | --- | --- | --- | --- |
