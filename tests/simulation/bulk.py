@@ -4,6 +4,8 @@ A read copies its bytes some time after its start, whether or not it has been ca
 leaves poison. A target that is recycled before on_end, or a lease that ends early, thus yields wrong bytes.
 """
 
+import weakref
+
 from reorder.protocol.block_bytes import select_bytes
 from reorder.protocol.messages import Location
 from tests.simulation.block_stores import POISON
@@ -22,6 +24,8 @@ class SimulatedBulk:
     def __init__(self, cluster, shell, store=None):
         self.access_key = str(store.token if store else shell.process.name).encode()
         self.arrays = []
+        self.references = []
+        """The client's lease ends with its array. The copies keep a run independent of garbage collection."""
         self.open_reads = {}
         """Whether each has been cancelled."""
         self.resumed_count = 0
@@ -46,8 +50,13 @@ class SimulatedBulk:
 
     def lease_array(self, values):
         self._cluster.storage.array_owners[self.access_key] = self
-        self.arrays.append(values)
+        self.arrays.append(values.copy())
+        self.references.append(weakref.ref(values))
         return Location("", 0, values.nbytes, len(self.arrays) - 1)
+
+    def check_lease(self, source):
+        if self.process.is_alive and self._shell.machine.window.dispatcher.view.epoch == source.epoch:
+            assert self.references[source.location.token]() is not None, "an upload ended before its read"
 
     def cancel_read(self, read):
         if read in self.open_reads:
@@ -57,6 +66,8 @@ class SimulatedBulk:
         process, owner = self.process, self._find_owner(read)
         if not process.is_alive:
             return
+        if isinstance(owner, SimulatedBulk) and not self.open_reads[read]:
+            owner.check_lease(read.source)
         is_silent = owner.process.is_paused or owner.process.is_silent
         data = error = None
         view = self._shell.machine.view

@@ -16,6 +16,7 @@ from tests.simulation.system import run_seed
         pytest.param(52, "changing_sources", "KeyboardInterrupt", id="interrupt-after-a-handled-fault"),
         pytest.param(931, "stale_snapshots", "DataLostError", id="second-recovery-of-one-snapshot"),
         pytest.param(501070, None, "ValueError", id="region-of-a-mirrored-formula"),
+        pytest.param(176, None, "TileError", id="upload-of-a-discarded-entry"),
     ],
 )
 def test_seed_agrees_with_the_model(seed, scenario_name, counter_name):

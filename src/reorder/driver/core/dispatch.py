@@ -1,5 +1,6 @@
 """The root of the retire tree: sends commands to the nodes that need them."""
 
+from collections import deque
 from collections.abc import Iterable
 
 from reorder.driver.core.uploads import iterate_uploads
@@ -51,6 +52,8 @@ class Dispatcher:
         self._all_holders = None if len(holders) == len(view.members) else holders
         """No launch waits for a member without shards, which may have lost them for being slow."""
         self._bulk = bulk
+        self._offered_arrays: deque[tuple[SequenceNumber, list[object]]] = deque()
+        """A lease ends with its array, and a node may read that of a squashed or adopted entry."""
         self._fan_out = fan_out
         self.last_sequence = SequenceNumber(0)
         self._defined_digests: set[bytes] = set()
@@ -114,8 +117,15 @@ class Dispatcher:
             )
         )
         self.tree.launches.finish_command(entry.sequence)
-        for address, upload in iterate_uploads(entry, self.view, self._bulk) if entry.uploads else ():
-            self.network.send(address, upload)
+        if entry.uploads:
+            self._offered_arrays.append((entry.sequence, list(entry.uploads.values())))
+            for address, upload in iterate_uploads(entry, self.view, self._bulk):
+                self.network.send(address, upload)
+
+    def release_uploads(self) -> None:
+        """End the leases of the launches that every node has closed."""
+        while self._offered_arrays and self._offered_arrays[0][0] <= self.tree.launches.value:
+            self._offered_arrays.popleft()
 
     def _define_payloads(self, payloads: dict[bytes, bytes]) -> None:
         replace = self._defined_bytes > self._max_payload_bytes

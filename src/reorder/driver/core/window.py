@@ -286,6 +286,7 @@ class Window:
     def collect_reports(self, now: float) -> None:
         """Take the outputs, the summaries, the least fault and the watermark from the root of the tree."""
         tree = self.dispatcher.tree
+        self.dispatcher.release_uploads()
         for output in tree.outputs:
             if (entry := self._by_sequence.get(output.key[0])) is not None:
                 entry.outputs.append(output)
