@@ -87,8 +87,30 @@ compressed pages into 16 MB of shared memory. Its death ends the executor, which
 
 These are first runs, which include about 15 CPU-s of imports and first page faults. `http.client` gained nothing that this job can show.
 
+## Verified runs
+
+`benchmarks.beyond_memory --cores 4 --grid 361 720 --minio PATH` (1.04 GB, arrays), with MinIO on the same cores. The machine was loaded, and
+only `reorder` and Dask alternated. "Before" is commit 49ff846a, so the gains include all other changes since then.
+
+| Setting | System | Seconds | CPU-s/GB |
+| --- | --- | --- | --- |
+| `--scratch s3 --memory 0.5`, tiles of 16 MB | Before, one first run with `--sync-steps` | 66.3 | 125 |
+| | Now: the first run, and two more | 33.7, 28.3, 28.4 | 55 (median) |
+| M8: `--latency 0.02 --connection-rate 90`, tiles of 32 MB, after a warm-up | Before | 11.3, 11.2, 10.8 | 27.0 |
+| | Now | 9.3, 9.6, 10.2 | 22.6 |
+| | Dask, tasks, compressed | 11.3, 11.7, 11.3 | 26.0 |
+| | Dask, P2P, compressed | 11.1, 11.6, 12.0 | 25.8 |
+
+M8 is 1.17 times as fast as Dask, and misses its target of 2. The writes take 3.5 of its 9.6 s.
+
+`benchmarks.checkpoints --s3 --minio PATH --latency 0.02` on the same data, as medians of three: a checkpoint takes 1.71 s and 4.5 CPU-s (1.86 and 5.8
+before), and `to_zarr` 2.52 s. Restoring and summing it takes 1.56 s (1.45 before), and the same from Zarr 1.17 s. After a change of 1% a
+checkpoint writes about 1% of the bytes, but takes 1.9 to 2.1 s (1.6 to 1.7 before), because it reads the pages that it reuses.
+
 ## Wrong guesses
 
+- A forked process dropped the connections of its parent. The finalizer of a socket makes a system call that ends a confined fork, so after one large
+  publication no launches shared a pass, and a second run of the job took 44.6 s instead of 28.3. The fork now keeps them unused.
 - A shuffle had no merge level if a tile exceeded half of an executor's memory, although a merged object is smaller than a tile. On 16
   machines with 118 MB per executor, one pass over 50 GB then took 180 s. By arithmetic, its plan had about 2 million fragments, and now has 47,000.
 - One malloc arena for all threads was expected to remove much of the excess memory. It saved 12 MB of 129 per process, and was dropped.

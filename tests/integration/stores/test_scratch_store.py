@@ -80,7 +80,10 @@ def test_death_of_a_scratch_reader_is_no_error(series, cluster):
     assert readers
     for reader in readers:
         reader.kill()
-    np.testing.assert_array_equal(series.map_blocks(np.negative, dtype=float), -VALUES)
+    # An executor notices at its next read, and the unconfined ones may have readers too.
+    for has_effects in (False, True):
+        result = series.map_blocks(np.negative, dtype=float, side_effects=has_effects)
+        np.testing.assert_array_equal(result, -VALUES)
     wait_until(lambda: not any(reader.is_running() for reader in readers))
 
 
