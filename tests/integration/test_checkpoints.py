@@ -195,6 +195,17 @@ def test_random_changes_survive_prunes_and_damaged_bases(client, tmp_path, dtype
         assert count_stored_bytes(tmp_path) < 4 * full_bytes
 
 
+@pytest.mark.parametrize("convert", [np.asarray, ro.asarray])
+def test_padding_of_a_structured_dtype_does_not_damage_a_delta(client, tmp_path, convert):
+    generator, dtype = np.random.default_rng(0), np.dtype([("flag", "u1"), ("count", "i8")], align=True)
+    values = np.frombuffer(bytearray(generator.bytes(5 * 211 * 188 * 16)), dtype).reshape(5, 211, 188)
+    for column in range(4):
+        values["count"][:, :, 50 * column] += 1
+        number = client.checkpoint(tmp_path, {"a": convert(values)}).number
+        assert list(verify_checkpoint(open_block_store(tmp_path), number, set())) == []
+        np.testing.assert_array_equal(np.asarray(ro.restore(tmp_path)["a"])["count"], values["count"])
+
+
 def test_appended_array_keeps_its_objects(client, tmp_path):
     full_bytes = client.checkpoint(
         tmp_path, {"a": ro.asarray(VALUES[:350], chunks=(50, -1, -1))}

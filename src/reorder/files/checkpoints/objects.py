@@ -309,6 +309,8 @@ def encode_box(
     write_id: bytes, values: NDArray[Any], page_shape: tuple[int, ...], parent: ParentObject | None = None
 ) -> EncodedObject:
     """Return the object of values. This raises OSError if it reads a damaged page of parent."""
+    if values.dtype.names:  # A page is copied several times, and a copy by fields has undefined padding.
+        values = values.view((np.void, values.itemsize))
     cells = iterate_cells(make_selection(make_full_region(values.shape)), page_shape)
     views = [values[cell.outer_key] for cell in cells]
     old_pages = {page.content_hash: page for page in parent.pages} if parent else {}
