@@ -5,8 +5,8 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 PERIOD_SECONDS = 0.02
@@ -27,6 +27,18 @@ def throttle_processes(pids: Sequence[int], speed: float = SPEED) -> Iterator[No
             process.kill()
             process.wait()
             _send_signals(_add_children(pids), signal.SIGCONT)
+
+
+@contextmanager
+def occupy_cores(cores: Iterable[int], process_count: int) -> Iterator[None]:
+    """Run process_count busy loops on each of cores, as other jobs on a host would."""
+    command = [sys.executable, "-c", f"import os\nwhile os.getppid() == {os.getpid()}: sum(range(9999))"]
+    with ExitStack() as stack:
+        for core in list(cores) * process_count:
+            process = stack.enter_context(subprocess.Popen(command))
+            stack.callback(process.kill)
+            os.sched_setaffinity(process.pid, [core])
+        yield
 
 
 def _add_children(pids: Sequence[int]) -> set[int]:

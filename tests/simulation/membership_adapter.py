@@ -10,6 +10,8 @@ EAGER_DEMOTION_CONSTANTS = (
     (health, "MIN_FAILURE_SPAN", 0.5),
     (health, "MIN_DEMOTION_SECONDS", 2.0),
     (health, "MAX_DEMOTION_SECONDS", 8.0),
+    (health, "EPOCH_SECONDS", 0.0),
+    (health, "IDLE_SECONDS", 2.0),
     (health, "PROBE_INTERVAL", 0.5),
     (health, "CONFIRMATION_COUNT", 1),
 )

@@ -1,15 +1,16 @@
 """Selects the members that should hold no shard for a while, because their host is slow or fails tasks.
 
-Load decides nothing, because tasks are uneven. A node that is busier than the others is only asked for a
-speed probe, at the same time as some on other hosts. A failure counts only if another host has finished the
-same task. See journal/decisions/stragglers.md.
+Load decides nothing, because tasks are uneven. A node's delay of a launch counts only if its host is the
+cause: it has failed speed probes, or its cores are saturated by something other than its tasks. A failure
+counts only if another host has finished the same task. Moving shards stalls the job, so each move waits until
+not moving has cost as much. See journal/decisions/stragglers.md.
 """
 
 import logging
 from collections import deque
 from collections.abc import Container
-from math import inf
-from statistics import median_high
+from math import exp, inf
+from statistics import fmean, median_high
 
 from reorder.coordinator.record import Record
 from reorder.protocol.cluster import Member
@@ -41,6 +42,24 @@ CONFIRMATION_COUNT = 3
 SLOW_FACTOR = 5.0
 RECOVERED_FACTOR = 3.0
 """Healthy processors differ by a factor of 2, and the probe of a busy node shares a core with a task."""
+SATURATED_UTILIZATION = 0.9
+MAX_STARVED_CPU_SHARE = 0.5
+"""A node is starved if its cores are saturated, and its executors get less than this share."""
+MAX_WORK_FACTOR = 2.0
+"""A starved node with this many times the blocks or bytes of the median node may just have more work."""
+NEGLIGIBLE_BYTES = 1 << 24
+WORK_HISTORY_SECONDS = 60.0
+NODES_PER_STRAGGLER = 4
+"""A launch is in its tail once at most one in this many nodes works on it."""
+MIN_DELAY_SHARE = 0.1
+"""A delay of less than this share of the time, or than the node's share of the cluster, is tolerated."""
+MIN_DELAYED_LAUNCH_COUNT = 2
+EPOCH_SECONDS = 2.0
+MOVE_BYTES_PER_SECOND = 100e6
+"""With EPOCH_SECONDS, the estimate of how long a move of a node's shards stalls the job."""
+MIN_BUSY_UTILIZATION = 0.01
+IDLE_SECONDS = 120.0
+"""After this long without a task, a move disturbs no job."""
 MIN_DEMOTION_SECONDS = 15.0
 MAX_DEMOTION_SECONDS = 960.0
 DEMOTION_GROWTH_FACTOR = 4
@@ -68,8 +87,55 @@ class _NodeHealth:
         self.is_demoted = False
         self.demotion_seconds = 0.0
         self.demotion_end_time = -inf
+        self._heartbeat_time = now
+        self.recent_block_count = self.recent_bytes = 0.0
+        """They decay with the time constant WORK_HISTORY_SECONDS."""
+        self.is_launch_unchanged = False
+        """The last two heartbeats have named the same oldest launch."""
+        self.delay_seconds = 0.0
+        """For how long the cluster has waited because of this host, beyond the tolerated share."""
+        self.delayed_launch_count = 0
+        self._delayed_sequence = 0.0
+        self.lost_seconds = 0.0
+        """The time that the job has lost since the demotion, for lack of this node."""
+        self.demotion_cost_seconds = 0.0
+
+    @property
+    def is_stuck(self) -> bool:
+        return 2 * self.metrics.stuck_executors >= self.member.executor_count
+
+    @property
+    def is_saturated(self) -> bool:
+        return self.metrics.core_utilization >= SATURATED_UTILIZATION
+
+    @property
+    def is_starved(self) -> bool:
+        is_deprived = self.metrics.executor_cpu_share < MAX_STARVED_CPU_SHARE
+        return self.is_launch_unchanged and self.is_saturated and is_deprived
+
+    @property
+    def is_working(self) -> bool:
+        """False for a node that has finished its launches, or only waits for its peers."""
+        return bool(self.metrics.oldest_sequence and (self.metrics.running_count or self.is_saturated))
+
+    def estimate_copy_seconds(self) -> float:
+        return self.stored_bytes / MOVE_BYTES_PER_SECOND
+
+    def record_delay(self, seconds: float, tolerated_seconds: float) -> None:
+        self.delay_seconds = max(0.0, self.delay_seconds + seconds - tolerated_seconds)
+        if not self.delay_seconds:
+            self.delayed_launch_count, self._delayed_sequence = 0, 0
+        elif seconds and self.metrics.oldest_sequence != self._delayed_sequence:
+            self.delayed_launch_count += 1
+            self._delayed_sequence = self.metrics.oldest_sequence
 
     def record_metrics(self, metrics: HealthMetrics, now: float) -> None:
+        previous, decay = self.metrics, exp((self._heartbeat_time - now) / WORK_HISTORY_SECONDS)
+        self.recent_block_count = decay * self.recent_block_count + metrics.block_count - previous.block_count
+        self.recent_bytes = decay * self.recent_bytes + metrics.received_bytes - previous.received_bytes
+        if metrics != previous:  # A node may send one sample twice.
+            self.is_launch_unchanged = 0 != metrics.oldest_sequence == previous.oldest_sequence
+        self._heartbeat_time = now
         if metrics.failure_count > self.metrics.failure_count and not self.is_demoted:
             self.failures.append((now, metrics))
         self.metrics = metrics
@@ -87,9 +153,20 @@ class _NodeHealth:
 
     def find_lasting_cause(self) -> str | None:
         """Return a cause whose end shows without tasks."""
-        if 2 * self.metrics.stuck_executors >= self.member.executor_count:
+        if self.is_stuck:
             return "its killed executors do not exit"
         return f"it is at least {SLOW_FACTOR:.0f} times slower than other hosts" if self.is_slow else None
+
+    def find_demotion_cause(self) -> str | None:
+        """A host that is only slow must have delayed the job by as much as its demotion will."""
+        if self.is_stuck or (self.is_slow and self.delay_seconds >= self.estimate_copy_seconds()):
+            return self.find_lasting_cause()
+        if (
+            self.delayed_launch_count >= MIN_DELAYED_LAUNCH_COUNT
+            and self.delay_seconds >= EPOCH_SECONDS + self.estimate_copy_seconds()
+        ):
+            return f"its host is overloaded, which has delayed launches by {self.delay_seconds:.0f} s"
+        return None
 
     def is_failing(self, now: float) -> bool:
         while self.failures and now - self.failures[0][0] > FAILURE_HISTORY_SECONDS:
@@ -106,7 +183,28 @@ class _NodeHealth:
         seconds = DEMOTION_GROWTH_FACTOR * self.demotion_seconds if is_repeated else MIN_DEMOTION_SECONDS
         self.demotion_seconds = min(seconds, MAX_DEMOTION_SECONDS)
         self.is_demoted, self.demotion_end_time = True, now + self.demotion_seconds
+        self.demotion_cost_seconds = EPOCH_SECONDS + self.estimate_copy_seconds()
+        self.delay_seconds = self.lost_seconds = 0.0
         self.failures.clear()
+
+    def is_return_profitable(self) -> bool:
+        """A return moves the shards. A relapse delays the job by as much again, and then moves them back."""
+        return self.lost_seconds >= 3 * self.demotion_cost_seconds
+
+
+def _select_overloaded_nodes(
+    starved_nodes: list[_NodeHealth], holders: list[_NodeHealth]
+) -> list[_NodeHealth]:
+    """Most holders must have finished similar work, on cores that are not saturated too."""
+    if 2 * sum(not (node.metrics.oldest_sequence or node.is_saturated) for node in holders) <= len(holders):
+        return []
+    max_block_count = MAX_WORK_FACTOR * median_high(node.recent_block_count for node in holders)
+    max_bytes = MAX_WORK_FACTOR * median_high(node.recent_bytes for node in holders) + NEGLIGIBLE_BYTES
+    return [
+        node
+        for node in starved_nodes
+        if max_block_count >= max(1, node.recent_block_count) and node.recent_bytes <= max_bytes
+    ]
 
 
 class HealthMonitor:
@@ -116,7 +214,7 @@ class HealthMonitor:
         self._record = record
         self._nodes: dict[str, _NodeHealth] = {}
         """By the address of a member."""
-        self._check_time = -inf
+        self._check_time = self._busy_time = -inf
         self._subjects: list[_NodeHealth] = []
         self._references: list[_NodeHealth] = []
         self._awaited_nodes: set[_NodeHealth] = set()
@@ -152,6 +250,7 @@ class HealthMonitor:
         """Update demoted_ids. unavailable_ids should hold no shard for other reasons."""
         if now < self._check_time or len(self._nodes) < len(self._record.members):
             return
+        seconds = CHECK_INTERVAL + min(now - self._check_time, CHECK_INTERVAL)
         self._check_time = now + CHECK_INTERVAL
         nodes = [node for node in self._nodes.values() if node.member.node_id not in unavailable_ids]
         holders = [node for node in nodes if not node.is_demoted]
@@ -159,9 +258,13 @@ class HealthMonitor:
         max_host_count = max(1, host_count // HOSTS_PER_DEMOTED_HOST)
         if host_count > max(2, self._record.replica_count):
             self._advance_probes(nodes, holders, max_host_count, now)
+        if holders:
+            self._record_delays(holders, seconds)
+            self._record_losses(holders, seconds, now)
+        is_idle = now - self._busy_time >= IDLE_SECONDS
         for node in self._nodes.values():
             if not node.is_demoted:
-                cause = node.find_lasting_cause() or self._find_failure_cause(node, max_host_count, now)
+                cause = node.find_demotion_cause() or self._find_failure_cause(node, max_host_count, now)
                 is_allowed = not lacks_space and now >= node.demotion_end_time
                 if cause and is_allowed and self._can_demote(node, nodes, max_host_count):
                     node.begin_demotion(now)
@@ -169,12 +272,38 @@ class HealthMonitor:
             elif (
                 lacks_space
                 or not self._can_hold_shards(holders, holders, MAX_USAGE_WHILE_DEMOTED)
-                or (now >= node.demotion_end_time and node.find_lasting_cause() is None)
+                or (
+                    now >= node.demotion_end_time
+                    and node.find_lasting_cause() is None
+                    and (is_idle or node.is_return_profitable())
+                )
             ):
                 node.is_demoted = False
                 node.demotion_end_time = max(now, node.demotion_end_time)
                 logger.info("Node %s gets its shards back", node.member.node_id)
         self._update_demoted_ids()
+
+    def _record_delays(self, holders: list[_NodeHealth], seconds: float) -> None:
+        """The nodes that work in the tail of a launch share the delay, because the last one decides."""
+        max_count = max(1, len(holders) // NODES_PER_STRAGGLER)
+        working_nodes = [node for node in holders if node.is_working]
+        blamed_nodes = set()
+        if len(working_nodes) <= max_count:
+            blamed_nodes = {node for node in working_nodes if node.is_slow}
+            if starved_nodes := [node for node in working_nodes if node.is_starved]:
+                blamed_nodes.update(_select_overloaded_nodes(starved_nodes, holders))
+        tolerated_seconds = seconds * max(MIN_DELAY_SHARE, 1 / len(holders))
+        for node in holders:
+            node.record_delay(seconds / len(working_nodes) if node in blamed_nodes else 0, tolerated_seconds)
+
+    def _record_losses(self, holders: list[_NodeHealth], seconds: float, now: float) -> None:
+        utilization = fmean(node.utilization for node in holders)
+        if utilization >= MIN_BUSY_UTILIZATION or any(node.metrics.oldest_sequence for node in holders):
+            self._busy_time = now
+        executor_count = sum(node.member.executor_count for node in holders)
+        for node in self._nodes.values():
+            if node.is_demoted:
+                node.lost_seconds += seconds * utilization * node.member.executor_count / executor_count
 
     def _update_demoted_ids(self) -> None:
         self.demoted_ids = {node.member.node_id for node in self._nodes.values() if node.is_demoted}

@@ -280,6 +280,9 @@ class NodeMachine:
         running_seconds = sum(now - attempt.start_time for attempt in attempts)
         self.health.task_seconds = self._finished_task_seconds + running_seconds
         self.health.stuck_executors = sum(attempt.is_exit_overdue for attempt in attempts)
+        self.health.running_count, self.health.block_count = len(attempts), self._scheduler.finished_count
+        self.health.oldest_sequence = self._scheduler.get_oldest_sequence() if self._epoch else 0
+        self.health.received_bytes = self.traffic.total_bytes
         return encode_health(self.health)
 
     def get_metrics(self) -> dict[str, float]:

@@ -18,6 +18,7 @@ from reorder.executor.messages import TaskResult
 from reorder.linux import request_time_slice
 from reorder.node.activity import DIRECTORY_VARIABLE, record_activity
 from reorder.node.config import HEAP_DIVISOR, NodeConfig
+from reorder.node.core_load import CoreLoadSampler
 from reorder.node.disk_identity import DiskIdentity
 from reorder.node.machine import NodeMachine
 from reorder.node.pool import ExecutorPool
@@ -62,6 +63,7 @@ class NodeServer:
         self._stop_subscribers: set[str] = set()
         self._is_advance_scheduled = False
         self._is_busy_tick_scheduled = False
+        self._core_load = CoreLoadSampler()
         self._probe: asyncio.Future[float] | None = None
         self._seconds_without_leader = self._last_contact_time = 0.0
         self._check_directory = make_directory_check(config.data_directory)
@@ -274,6 +276,7 @@ class NodeServer:
         if self._stopped.is_set():
             return
         now = time.monotonic()
+        self._core_load.update_metrics(self._machine.health, self._pool.get_pids(), now)
         metrics = self._store.get_metrics() | self._machine.get_metrics() | self._machine.measure_health(now)
         self._machine.link.set_metrics(metrics)
         self._machine.handle_tick(now)

@@ -12,7 +12,7 @@ class TrafficCounter:
     def __init__(self, member: Member) -> None:
         self._host = member.host
         self._remote_peers: set[str | None] = set()
-        self._byte_count = 0
+        self._byte_count = self.total_bytes = 0
 
     def handle_view(self, view: View) -> None:
         self._remote_peers = {member.address for member in view.members if member.host != self._host}
@@ -22,6 +22,7 @@ class TrafficCounter:
     def add_bytes(self, peer: str, byte_count: int) -> None:
         if peer in self._remote_peers:
             self._byte_count += byte_count
+            self.total_bytes += byte_count
 
     def take_bytes(self) -> int:
         if self._byte_count < MIN_REPORTED_BYTES:

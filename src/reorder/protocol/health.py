@@ -19,6 +19,17 @@ class HealthMetrics(Struct, gc=False):
     probe_count: float = 0
     probe_seconds: float = 0.0
     """What the latest speed probe took."""
+    block_count: float = 0
+    """Finished block tasks."""
+    received_bytes: float = 0
+    """From other hosts."""
+    oldest_sequence: float = 0
+    """Of the launches that are open on the node, or 0."""
+    running_count: float = 0
+    core_utilization: float = 0.0
+    """Of the node's cores since its previous tick, by any process, the kernel or the hypervisor."""
+    executor_cpu_share: float = 0.0
+    """The CPU time of the executors since that tick, over one core for each running task, at least one."""
 
     def record_failure(self, seconds: float) -> None:
         self.failure_count += 1

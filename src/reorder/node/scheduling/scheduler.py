@@ -265,10 +265,13 @@ class Scheduler:
         self._backups.forget_peer(peer)
         return self._owner.forget_peer(peer)
 
+    def get_oldest_sequence(self) -> int:
+        return min(self._table.backlog.launches, default=0)
+
     def get_activity(self) -> NodeActivity:
         return NodeActivity(
             self._context.epoch,
-            min(self._table.backlog.launches, default=0),
+            self.get_oldest_sequence(),
             len(self.issue.running),
             len(self.issue.ready),
             sum(not task.has_inputs for task in self._table.tasks if type(task) is BlockTask),
