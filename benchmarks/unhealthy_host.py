@@ -89,7 +89,7 @@ def run_round(
                     stack.enter_context(throttle_processes([options["node_pid"]], 0.1))
                 durations += run_steps(
                     phase_seconds - sum(durations),
-                    lambda: has_demoted_node() != is_demoted,  # noqa: B023
+                    lambda: has_demoted_node() != is_demoted,
                 )
             else:
                 durations += run_steps(phase_seconds)
