@@ -102,9 +102,9 @@ class RoutedCluster:
             for namespace, device in ((None, f"node{index}"), (index, "uplink")):
                 self._run_command(namespace, f"tc filter del dev {device} ingress".split())
 
-    def limit_rate(self, rate: str) -> None:
-        """Limit what each node receives, with a queue of 200 ms that drops the excess."""
-        for index in range(len(self.node_processes)):
+    def limit_rate(self, rate: str, node_count: int | None = None) -> None:
+        """Limit what the first node_count nodes, or all, each receive. A queue of 200 ms drops the excess."""
+        for index in range(node_count or len(self.node_processes)):
             self._run_command(
                 None, f"tc qdisc add dev node{index} root tbf rate {rate} burst 128k latency 200ms".split()
             )

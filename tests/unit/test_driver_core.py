@@ -194,17 +194,46 @@ def test_dead_version_is_freed_at_once_and_never_copied(script):
 
 
 @pytest.mark.parametrize(
-    ("memory_ratio", "disk_ratio", "is_cut_expected"), [(1, 20, True), (0.25, 20, False), (0.25, 3, True)]
+    ("memory_ratio", "disk_ratio", "size_ratio", "is_cut_expected"),
+    [
+        (1, 20, 0.5, True),
+        (1, 20, 1, False),
+        (0.25, 20, 1, False),
+        (0.125, 20, 0.5, False),
+        (0.25, 3, 1, True),
+    ],
 )
 def test_dead_committed_version_forces_a_cut_only_if_that_frees_scarce_storage(
-    memory_ratio, disk_ratio, is_cut_expected
+    memory_ratio, disk_ratio, size_ratio, is_cut_expected
 ):
     script = Script((int(memory_ratio * LARGE_BYTES), disk_ratio * LARGE_BYTES))
     script.complete(script.launch(nbytes=LARGE_BYTES))
     script.request(SyncLevel.COMMITTED)
     script.commit()
-    script.complete(script.launch(nbytes=LARGE_BYTES))
+    script.complete(script.launch(nbytes=int(size_ratio * LARGE_BYTES)))
     assert len(script.get_sent(messages.Replicate)) == 1 + is_cut_expected
+
+
+@pytest.mark.parametrize(
+    ("nbytes", "seconds", "summary", "is_cut_expected"),
+    [
+        (LARGE_BYTES, 100, LaunchSummary(executor_seconds=200), True),
+        (LARGE_BYTES, 1, LaunchSummary(executor_seconds=200), False),
+        (LARGE_BYTES, 100, LaunchSummary(executor_seconds=2), False),
+        (LARGE_BYTES, 100, LaunchSummary(stage_times={0: messages.PhaseTimes(transfer=200)}), False),
+        (LARGE_BYTES, 100, LaunchSummary(properties=TaskProperties.IRREPRODUCIBLE), True),
+        (LARGE_BYTES, 301, LaunchSummary(), True),
+        (16, 1, LaunchSummary(), True),
+    ],
+    ids=["busy", "reused", "slow_node", "slow_sender", "irreproducible", "max_interval", "small"],
+)
+def test_timed_cut_depends_on_the_cost_of_a_replay(script, nbytes, seconds, summary, is_cut_expected):
+    entry = script.launch(nbytes=nbytes)
+    script.advance(seconds)
+    script.launch_watermark = entry.sequence
+    script.report(summaries={entry.sequence: summary})
+    assert entry.state == EntryState.RETIRED
+    assert bool(script.get_sent(messages.Replicate)) == is_cut_expected
 
 
 @pytest.mark.parametrize("has_new_epoch", [False, True])

@@ -89,7 +89,7 @@ class Committer:
         return entries
 
     def retire_entry(self, entry: Entry, now: float) -> None:
-        self.backlog.add_entry(entry, now)
+        self.backlog.add_entry(entry, now, self.policy.estimate_replay_seconds(entry))
         self._tables.retire_entry(entry)
 
     def is_blocked(self, dispatcher: Dispatcher, is_durable: bool) -> bool:

@@ -27,12 +27,14 @@ class Limits(NamedTuple):
     def is_dead_data_excessive(self, dead_bytes: int, new_bytes: int, stored_bytes: int) -> bool:
         """Return whether to free dead_bytes by a cut that copies new_bytes.
 
-        If those exceed the memory, the cut frees none: it only replaces one version on disk by another. That
-        version dies in turn, so each step of a loop would be copied.
+        A cut that replaces a version by one of similar size, or by one on disk, does not lower the peak
+        memory of a loop. The copied version dies in turn, so each step would be copied. Such a cut begins
+        only if the next step would otherwise have to wait for it.
         """
-        if new_bytes > self.memory_bytes and self.capacity_bytes - stored_bytes > 2 * new_bytes:
-            return False
-        return dead_bytes > self.window.nbytes
+        reduces_memory = new_bytes <= min(dead_bytes // 2, self.memory_bytes)
+        return dead_bytes > self.window.nbytes and (
+            reduces_memory or stored_bytes + new_bytes > self.capacity_bytes
+        )
 
     @property
     def reserve_bytes(self) -> int:
