@@ -1,6 +1,6 @@
 """The second copies that the main job makes on separate hosts while one of them has a slow link.
 
-Every cut is listed with its urgency. One copy of the data, for the final commit, is the minimum. Requires root.
+Requires root. Each large cut is listed. One copy of the data, for the final commit, is the minimum.
 """
 
 import tempfile
