@@ -201,8 +201,9 @@ def test_padding_of_a_structured_dtype_does_not_damage_a_delta(client, tmp_path,
     values = np.frombuffer(bytearray(generator.bytes(5 * 211 * 188 * 16)), dtype).reshape(5, 211, 188)
     for column in range(4):
         values["count"][:, :, 50 * column] += 1
-        number = client.checkpoint(tmp_path, {"a": convert(values)}).number
-        assert list(verify_checkpoint(open_block_store(tmp_path), number, set())) == []
+        record = client.checkpoint(tmp_path, {"a": convert(values)})
+        assert column == 0 or record.written_bytes < 0.05 * values.nbytes
+        assert list(verify_checkpoint(open_block_store(tmp_path), record.number, set())) == []
         np.testing.assert_array_equal(np.asarray(ro.restore(tmp_path)["a"])["count"], values["count"])
 
 

@@ -260,6 +260,20 @@ def _view_bytes(values: NDArray[Any]) -> memoryview:
     return np.ascontiguousarray(values).reshape(-1).view(np.uint8).data
 
 
+def _copy_fields(values: NDArray[Any], out: NDArray[Any]) -> None:
+    if values.dtype.names is None:
+        out[...] = values
+    for name in values.dtype.names or ():
+        _copy_fields(values[name], out[name])
+
+
+def _clear_padding(values: NDArray[Any]) -> NDArray[Any]:
+    """The result has no fields, because NumPy leaves the padding undefined in each copy that has them."""
+    cleared = np.zeros(values.shape, values.dtype)
+    _copy_fields(values, cleared)
+    return cleared.view((np.void, values.itemsize))
+
+
 def _compress_page(data: memoryview, itemsize: int, is_delta: bool = False) -> bytes:
     """LZ4 spends 3 bytes on each run of zeros, which in the delta of a few columns is short."""
     codec, level = (b"zstd", 1) if is_delta else (b"lz4", 5)
@@ -309,8 +323,8 @@ def encode_box(
     write_id: bytes, values: NDArray[Any], page_shape: tuple[int, ...], parent: ParentObject | None = None
 ) -> EncodedObject:
     """Return the object of values. This raises OSError if it reads a damaged page of parent."""
-    if values.dtype.names:  # A page is copied several times, and a copy by fields has undefined padding.
-        values = values.view((np.void, values.itemsize))
+    if values.dtype.names:
+        values = _clear_padding(values)
     cells = iterate_cells(make_selection(make_full_region(values.shape)), page_shape)
     views = [values[cell.outer_key] for cell in cells]
     old_pages = {page.content_hash: page for page in parent.pages} if parent else {}
