@@ -1,8 +1,11 @@
 """Half of the hosts die after a checkpoint, and the arrays that the program holds still read correctly."""
 
+import os
 import re
 import shutil
+import signal
 import sys
+import threading
 from pathlib import Path
 
 import numpy as np
@@ -100,3 +103,39 @@ def test_stored_selection_of_an_array_in_scratch_is_refilled(tmp_path):
         )
         np.testing.assert_array_equal(selection.compute(), ARCHIVE_VALUES[-3:])
         assert client.get_stats()["refills"]
+
+
+def test_copies_with_other_chunks_than_their_source_are_refilled(tmp_path):
+    with start_cluster() as cluster, connect_client(cluster) as client:
+        original, changed = upload_values(VALUES), upload_values(VALUES)
+        client.checkpoint(tmp_path, {"original": original, "changed": changed})
+        restored = ro.restore(tmp_path)["original"].persist()
+        changed += 1
+        rechunked, changed = [item.rechunk((-1, 2, -1)).persist() for item in (original, changed)]
+        client.sync()
+        kill_holders(cluster, client)
+        np.testing.assert_array_equal(restored.compute(), VALUES)
+        np.testing.assert_array_equal(rechunked.compute(), VALUES)
+        with pytest.raises(ro.DataLostError):
+            changed.compute()
+
+
+@pytest.mark.parametrize("action", ["interrupt_read", "interrupt_launch", "cancel"])
+def test_hung_refill_can_be_ended_and_runs_again_at_the_next_use(tmp_path, action):
+    with start_cluster() as cluster, connect_client(cluster) as client:
+        client.checkpoint(tmp_path, {"array": (array := upload_values(VALUES))})
+        path = max(tmp_path.glob("objects/*/*"), key=os.path.getsize)
+        path.rename(tmp_path / "object")
+        os.mkfifo(path)  # Opening it blocks.
+        kill_holders(cluster, client)
+        wait_until(lambda: client.session.inspect_core(lambda core: bool(core.refiller._pending)))
+        if action == "cancel":
+            client.cancel()
+        else:
+            with pytest.raises(KeyboardInterrupt):
+                threading.Timer(1, signal.pthread_kill, [threading.get_ident(), signal.SIGINT]).start()
+                array.compute() if action == "interrupt_read" else array.map_blocks(abs, dtype=float)
+        assert float(ro.asarray(np.arange(1000)).map_blocks(abs, dtype=int).sum()) == 499_500
+        client.sync()
+        (tmp_path / "object").replace(path)
+        np.testing.assert_array_equal(array.compute(), VALUES)

@@ -1,6 +1,8 @@
 """A block that has lost all copies gets the values of its own version from a checkpoint, or raises."""
 
 import gc
+from contextlib import suppress
+from random import Random
 
 import numpy as np
 import pytest
@@ -97,3 +99,79 @@ def test_checkpoint_of_a_selection_refills_no_other_elements(key):
         run.restart_nodes(keeps_disks=False)
         with pytest.raises(ro.DataLostError):
             array.compute()
+
+
+@pytest.mark.parametrize("seed", mark_long_seeds(range(30), 3))
+def test_cancelled_refill_loses_nothing(seed):
+    run = DurableRun(seed, node_count=6)
+    with run.connect() as session:
+        array = ro.asarray(VALUES, chunks=2).persist()
+        write_checkpoint(session, array, VALUES)
+        array = array.rechunk((12, 1)).persist()
+        session.commit()
+        lose_nodes(run)
+        session.default_mode = "deferred"
+        result = array.map_blocks(kernels.transform_tile, step=1, dtype=np.int64)
+        for _ in range(3):
+            deadline = session.backend.get_time() + 10
+            while not session.channel._core.refiller._pending and session.backend.get_time() < deadline:
+                session.backend.sleep(0.001)
+            session.backend.sleep(run.random.choice([0, 0.001, 0.005]))
+            session.channel.cancel_refill()
+            session.backend.sleep(0.001)
+        np.testing.assert_array_equal(result.compute(), 3 * VALUES + 1)
+        np.testing.assert_array_equal(array.compute(), VALUES)
+        del array, result
+        gc.collect()
+        session.commit()
+        session.backend.sleep(1)
+        assert not run.cluster.find_leaks()
+
+
+def assign_slice(array, other, random):
+    start = random.randrange(11)
+    view = random.choice([lambda x: x, lambda x: x.T, lambda x: x[::-1]])
+    view(array)[start : start + 2, 1:4] = other[:2, :3] + 1
+    return array
+
+
+OPERATIONS = [
+    assign_slice,
+    assign_slice,
+    lambda array, other, random: array + 1,
+    lambda array, other, random: array.T.copy(),
+    lambda array, other, random: array[::-1].copy(),
+    lambda array, other, random: other.copy(),
+    lambda array, other, random: np.concatenate([array[:6], other[6:]]),
+]
+
+
+@pytest.mark.parametrize("seed", mark_long_seeds(range(30), 3))
+def test_random_program_reads_its_own_values_or_raises(seed):
+    run, values = DurableRun(seed, node_count=6), np.arange(144).reshape(12, 12)
+    with run.connect(commit_interval=run.random.choice([0, 1000])) as session:
+        random, expected = run.random, [values + 1000 * index for index in range(3)]
+        arrays = [ro.asarray(item, chunks=2).persist() for item in expected]
+        for array, item in zip(arrays, expected, strict=True):
+            write_checkpoint(session, array, item)
+        for _ in range(random.randrange(1, 8)):
+            (index, other), operation = random.sample(range(3), 2), random.choice(OPERATIONS)
+            state = random.getstate()
+            for items in (expected, arrays):
+                items[index] = operation(items[index], items[other], Random(str(state)))
+            arrays[index] = arrays[index].rechunk(random.choice([2, 2, (12, 1), (3, 4)])).persist()
+            if random.random() < 0.2:
+                write_checkpoint(session, arrays[index].T, expected[index].T)
+            if random.random() < 0.3:
+                run.cluster.nodes[node_id := random.choice(sorted(run.cluster.nodes))].process.kill()
+                member = run.cluster.nodes[node_id].member
+                run.cluster.start_node(node_id, None, member.host, member.executor_count, NodeDisk())
+                while not (run.cluster.is_stable() and run.cluster.is_repaired()):
+                    session.backend.sleep(0.01)
+        session.commit()
+        run.restart_nodes(keeps_disks=False)
+        for array, item in zip(arrays, expected, strict=True):
+            for key in (np.s_[:2], np.s_[:, -1], np.s_[-2:]):
+                with suppress(ro.DataLostError):
+                    np.testing.assert_array_equal(array[key].compute(), item[key])
+                run.cluster.record_progress()

@@ -83,8 +83,13 @@ class Channel:
         """See Refiller.add_checkpoint."""
         self.post(partial(self._core.refiller.add_checkpoint, url, copies))
 
+    def cancel_refill(self) -> None:
+        self.post(self._core.refiller.cancel)
+
     def cancel_launches(self, cause: ClusterError | None = None) -> None:
         """Make the oldest unfinished launch fail with LaunchCancelledError, if there is one."""
+        if cause is None:
+            self.cancel_refill()
         self.post(partial(self._core.cancel_launches, cause))
 
     def withdraw_cancellation(self) -> None:

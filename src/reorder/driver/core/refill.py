@@ -12,10 +12,10 @@ from reorder.driver.core.dispatch import Dispatcher
 from reorder.driver.entry import Entry, Load, StageRecord
 from reorder.driver.launch import Origin
 from reorder.primitives.exceptions import decode_exception
-from reorder.primitives.expressions import Expression, Source, Strided
+from reorder.primitives.expressions import Expression, Source, Stored, Strided
 from reorder.primitives.expressions.inversion import invert_view
 from reorder.primitives.stage import Environment, Stage, make_identity_axes
-from reorder.protocol.grid import Region, merge_regions
+from reorder.protocol.grid import Region, get_grid_shape, merge_regions
 from reorder.protocol.identifiers import NO_SEQUENCE
 from reorder.protocol.messages import FaultKind, TaskFault
 from reorder.protocol.version import Version
@@ -45,15 +45,15 @@ class RefillSource(NamedTuple):
         return self._replace(written_regions=(*regions, region))
 
 
-def _is_copy_of_source(stage: Stage) -> bool:
-    if len(stage.operands) != 1 or stage.loop.origin or len(stage.outputs) != 1:
+def _is_whole_copy(stage: Stage) -> bool:
+    """Return whether every element of the only output equals that of the only operand."""
+    if len(stage.operands) != 1 or len(stage.outputs) != 1:
         return False
-    expression, version = stage.operands[0].expression, stage.outputs[0].version
-    leaf = expression.base if type(expression) is Strided else expression
+    loop, expression, version = stage.loop, stage.operands[0].expression, stage.outputs[0].version
     return (
-        type(leaf) is Source
-        and leaf.is_verified
-        and (expression.shape, expression.dtype) == (version.shape, version.dtype)
+        not (loop.origin or loop.placement.assignments)
+        and expression.shape == version.shape == get_grid_shape(loop.tiles)
+        and expression.dtype == version.dtype
         and stage.operands[0].axes == stage.outputs[0].axes == make_identity_axes(len(version.blocks))
     )
 
@@ -83,7 +83,7 @@ class Refiller:
         self._sequence = NO_SEQUENCE
         self._has_run = False
         """In this epoch, and since the last error that the program has received."""
-        self.needs_epoch = False
+        self._is_cancelled = self.needs_epoch = False
 
     def add_checkpoint(self, url: str, copies: list[tuple[Expression, Expression]]) -> None:
         """Each of copies is a committed expression, and the source of the checkpoint that has its values."""
@@ -99,15 +99,25 @@ class Refiller:
                 if sources := self._sources.get(stage.base):
                     sources = [item.add_written_region(stage.written_region) for item in sources]
                     self._set_sources(stage.outputs[0].version, sources)
-            elif stage.kernel is None and not record.inputs and _is_copy_of_source(stage):
-                source = RefillSource(stage.operands[0].expression, environment=record.environment)
-                self._set_sources(stage.outputs[0].version, [source])
+            elif (sources := self._find_operand_sources(record)) and _is_whole_copy(stage):
+                self._set_sources(stage.outputs[0].version, sources)
+
+    def _find_operand_sources(self, record: StageRecord) -> list[RefillSource] | None:
+        """A source with other chunks than its array is stored, and then copied into the array's blocks."""
+        if record.stage.kernel is not None or not record.stage.operands:
+            return None
+        if type(expression := record.stage.operands[0].expression) is Stored:
+            return self._sources.get(expression.version)
+        leaf = expression.base if type(expression) is Strided else expression
+        if type(leaf) is Source and leaf.is_verified and not record.inputs:
+            return [RefillSource(expression, environment=record.environment)]
+        return None
 
     def _set_sources(self, version: Version, sources: list[RefillSource]) -> None:
-        self._sources[version] = sources
-        if len(self._sources) > self._sweep_count:
+        if len(self._sources) >= self._sweep_count:  # version may be a temporary that the next stage copies.
             self._sources = {key: items for key, items in self._sources.items() if key.id}
             self._sweep_count = max(MIN_SWEEP_COUNT, 2 * len(self._sources))
+        self._sources[version] = sources
 
     def handle_loss(self, version_id: int) -> None:
         """A block is lost although the view did not show it, as after a restart of its holders."""
@@ -118,11 +128,15 @@ class Refiller:
         """The program may repair a store or free memory, and try again."""
         self._has_run = False
 
+    def cancel(self) -> None:
+        """A read may hang. The blocks that remain lost are refilled at their next use."""
+        self._is_cancelled = True
+
     def begin_epoch(self, dispatcher: Dispatcher) -> None:
         view = dispatcher.view
         is_due = self.needs_epoch or any(len(item.absent_hosts) >= view.replica_count for item in view.shards)
         self._has_run, self.needs_epoch = is_due and dispatcher.can_dispatch, False
-        self._pending, self._sequence = {}, NO_SEQUENCE
+        self._pending, self._sequence, self._is_cancelled = {}, NO_SEQUENCE, False
         if self._has_run:
             committed_ids = view.catalog.versions
             self._pending = {
@@ -134,7 +148,11 @@ class Refiller:
         if not self._pending:
             return self.needs_epoch
         tree, sequence = dispatcher.tree, self._sequence
-        if (fault := tree.launches.fault) is not None and fault.key[0] == sequence:
+        if self._is_cancelled:
+            self._pending, self._has_run = {}, False
+            if sequence:
+                dispatcher.squash_after((sequence, -1, -1), sequence)
+        elif (fault := tree.launches.fault) is not None and fault.key[0] == sequence:
             self._discard_source(self._stage_versions[fault.key[1]], fault)
             dispatcher.squash_after((sequence, -1, -1), sequence)
         elif tree.launches.is_open(sequence):

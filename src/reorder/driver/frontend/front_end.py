@@ -359,6 +359,7 @@ class FrontEnd:
             if queue.withdraw_entry():
                 queue.stop_runahead("interrupt")
                 if isinstance(error, KeyboardInterrupt):
+                    self.channel.cancel_refill()
                     add_tile_note(error, queue, entry, sequence)
                 if entry.runs_alone:
                     self.channel.wait_for_stale_effects()

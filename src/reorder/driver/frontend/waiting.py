@@ -81,6 +81,9 @@ class Waiter:
                 self.check_cluster()
                 if self.observer is not None:
                     self.observer.update(waited_seconds)
+        except KeyboardInterrupt:
+            channel.cancel_refill()
+            raise
         finally:
             if self.observer is not None:
                 self.observer.finish()
