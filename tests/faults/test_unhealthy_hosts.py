@@ -1,5 +1,6 @@
 """A host that is slow, hangs its tasks or kills its processes loses its shards, without an error."""
 
+import os
 import time
 from contextlib import nullcontext
 
@@ -58,3 +59,17 @@ def test_host_loses_its_shards_in_a_loop_with_right_values(fault):
             array = ro.map_blocks(increment_tile, array, dtype=float)
             client.sync()
             np.testing.assert_array_equal(array, values + step_count + 1)
+
+
+def test_slow_host_does_not_repeat_side_effects(tmp_path):
+    def append_text(index):
+        with (tmp_path / str(index)).open("a") as file:
+            file.write("text")
+        while os.getppid() in node_pids and time.monotonic() < end_time:
+            sum(range(100_000))
+
+    with ro.LocalCluster(3, "256MiB", **OPTIONS) as cluster, ro.connect(cluster):
+        node_pids, end_time = cluster.node_pids[:1], time.monotonic() + 12
+        with throttle_processes(node_pids, 0.05):
+            ro.map(append_text, range(6), side_effects=True)
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["text"] * 6

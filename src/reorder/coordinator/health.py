@@ -57,6 +57,8 @@ MIN_DELAYED_LAUNCH_COUNT = 2
 EPOCH_SECONDS = 2.0
 MOVE_BYTES_PER_SECOND = 100e6
 """With EPOCH_SECONDS, the estimate of how long a move of a node's shards stalls the job."""
+EFFECT_PAUSE_SECONDS = 5.0
+"""A move repeats uncommitted tasks. One that only gains speed waits this long after any with side effects."""
 MIN_BUSY_UTILIZATION = 0.01
 IDLE_SECONDS = 120.0
 """After this long without a task, a move disturbs no job."""
@@ -214,7 +216,7 @@ class HealthMonitor:
         self._record = record
         self._nodes: dict[str, _NodeHealth] = {}
         """By the address of a member."""
-        self._check_time = self._busy_time = -inf
+        self._check_time = self._busy_time = self._effect_time = -inf
         self._subjects: list[_NodeHealth] = []
         self._references: list[_NodeHealth] = []
         self._awaited_nodes: set[_NodeHealth] = set()
@@ -238,6 +240,8 @@ class HealthMonitor:
             node = self._nodes[address] = _NodeHealth(heartbeat.member, metrics, now)
         if metrics.probe_count > node.metrics.probe_count:
             self._awaited_nodes.discard(node)
+        if metrics.effect_count > node.metrics.effect_count:
+            self._effect_time = now
         node.record_metrics(metrics, now)
         node.stored_bytes = sum(
             heartbeat.metrics.get(name, 0) for name in ("memory_used_bytes", "spilled_bytes")
@@ -261,10 +265,12 @@ class HealthMonitor:
         if holders:
             self._record_delays(holders, seconds)
             self._record_losses(holders, seconds, now)
+        has_effects = now - self._effect_time < EFFECT_PAUSE_SECONDS
         is_idle = now - self._busy_time >= IDLE_SECONDS
         for node in self._nodes.values():
             if not node.is_demoted:
-                cause = node.find_demotion_cause() or self._find_failure_cause(node, max_host_count, now)
+                cause = None if has_effects and not node.is_stuck else node.find_demotion_cause()
+                cause = cause or self._find_failure_cause(node, max_host_count, now)
                 is_allowed = not lacks_space and now >= node.demotion_end_time
                 if cause and is_allowed and self._can_demote(node, nodes, max_host_count):
                     node.begin_demotion(now)
@@ -274,6 +280,7 @@ class HealthMonitor:
                 or not self._can_hold_shards(holders, holders, MAX_USAGE_WHILE_DEMOTED)
                 or (
                     now >= node.demotion_end_time
+                    and not has_effects
                     and node.find_lasting_cause() is None
                     and (is_idle or node.is_return_profitable())
                 )

@@ -204,8 +204,9 @@ class NodeMachine:
 
     def handle_executor_event(self, event: TaskFinished | ExecutorExited) -> None:
         end_time = event.now if type(event) is TaskFinished else self._tick_time
-        start_time = self._scheduler.issue.running[event.slot].attempt.start_time
-        self._finished_task_seconds += max(0.0, end_time - start_time)
+        task = self._scheduler.issue.running[event.slot]
+        self._finished_task_seconds += max(0.0, end_time - task.attempt.start_time)
+        self.health.effect_count += task.has_user_effects
         self._perform_actions(self._scheduler.handle_event(event))
 
     def handle_tick(self, now: float) -> None:
@@ -282,6 +283,9 @@ class NodeMachine:
         self.health.stuck_executors = sum(attempt.is_exit_overdue for attempt in attempts)
         self.health.running_count, self.health.block_count = len(attempts), self._scheduler.finished_count
         self.health.oldest_sequence = self._scheduler.get_oldest_sequence() if self._epoch else 0
+        self.health.effect_count += any(
+            task.has_user_effects for task in self._scheduler.issue.running.values()
+        )
         self.health.received_bytes = self.traffic.total_bytes
         return encode_health(self.health)
 

@@ -26,6 +26,8 @@ class HealthMetrics(Struct, gc=False):
     oldest_sequence: float = 0
     """Of the launches that are open on the node, or 0."""
     running_count: float = 0
+    effect_count: float = 0
+    """Grows while the node runs functions with side effects."""
     core_utilization: float = 0.0
     """Of the node's cores since its previous tick, by any process, the kernel or the hypervisor."""
     executor_cpu_share: float = 0.0

@@ -78,7 +78,7 @@ def _can_move(task: Task) -> bool:
     Only a SIGKILL, which is how a host ends an executor, justifies that wait.
     """
     is_killed = task.crash is not None and task.crash.exit_code == -signal.SIGKILL
-    return is_killed or not (task.launch.command.side_effects and task.stage.per_tile)
+    return is_killed or not task.has_user_effects
 
 
 def _count_hosts(members: Iterable[Member]) -> int:

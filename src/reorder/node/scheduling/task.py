@@ -96,6 +96,11 @@ class Task(InputSet):
         """Whether this running task may soon have to be stopped, killed, split or asked for its keys."""
         return self.is_cancelled or self.launch.limit is not None
 
+    @property
+    def has_user_effects(self) -> bool:
+        """Unlike the staged output of a file writer, these effects show if the task is repeated."""
+        return self.launch.command.side_effects and self.stage.per_tile
+
     def get_output_keys(self) -> list[BlockKey]:
         return [(output.version.id, self.block) for output in self.stage.outputs]
 
