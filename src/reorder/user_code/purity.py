@@ -56,6 +56,8 @@ _DRAW_NAMES = """
 """
 """Methods of a generator. Its module, which has the same names for the global one, must stay unreachable."""
 _CONSTRUCTORS = {"Random": random.Random, "default_rng": np.random.default_rng}
+_VARYING_FUNCTIONS = {**_CONSTRUCTORS, "hash": hash}
+"""A seed may be None, and only the nodes share a PYTHONHASHSEED."""
 _NUMPY_NAMES = {*_ARRAY_NAMES.split(), *(name for name, item in vars(np).items() if type(item) is np.ufunc)}
 _MATH_NAMES = {name for name in vars(math) if not name.startswith("_")}
 _PURE_ATTRIBUTES = frozenset(
@@ -86,7 +88,7 @@ def is_stateless(function: object) -> bool:
 
 
 def is_deterministic(function: object) -> bool:
-    """Like is_stateless, for a caller that no executor checks: function cannot create a generator."""
+    """Like is_stateless, for a caller that no executor checks: function uses none of _VARYING_FUNCTIONS."""
     return _has_only_known_parts(function, _list_deterministic_parts)
 
 
@@ -94,7 +96,7 @@ def _list_deterministic_parts(value: Any) -> list[Any] | None:
     names = (
         analyze_code(value.__code__, value.__code__.co_filename).names if type(value) is FunctionType else ()
     )
-    if any(value is item or name in names for name, item in _CONSTRUCTORS.items()):
+    if any(value is item or name in names for name, item in _VARYING_FUNCTIONS.items()):
         return None
     return _list_parts(value)
 
