@@ -31,14 +31,6 @@ def enable_interrupts():
     signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
-@pytest.fixture(scope="session", autouse=True)
-def isolate_import_cache(tmp_path_factory):
-    with pytest.MonkeyPatch.context() as patch:
-        directory = tmp_path_factory.mktemp("imports")
-        patch.setattr("reorder.user_code.import_cache.get_cache_directory", lambda: directory)
-        yield
-
-
 @pytest.fixture(scope="module", autouse=True)
 def freeze_imported_objects():
     """Otherwise each full garbage collection traverses all imported modules and collected tests.

@@ -107,19 +107,19 @@ or measured.
 
 ## The time of library calls
 
-The target is that no call of xclim or xsdba is slower than Dask's. **It is met for later calls of xclim and for xsdba's first call in a later session, and
+The target is that no call of xclim or xsdba is slower than Dask's. **It is met for later calls of xclim, and
 otherwise missed** (`docs/reference/performance.md`). A first call of xclim waited 8 s for the fresh import, and then 10 to 13 s for the executors' import and Numba.
 
 | Option for the fresh import | Verdict |
 | --- | --- |
 | Start it when the client connects | Rejected. Nothing tells which packages a function will use |
 | Let the executors import meanwhile | Not built. It needs a launch that precedes its own settings, and would leave xsdba at an estimated 13 s against Dask's 11 |
-| Keep its description on the client's disk | Chosen. xclim 20 s to 12, xsdba 15 s to 6, from the second session on |
+| Keep its description on the client's disk | Built in f298fd17 and 6be93a6d, and removed. xclim 20 s to 12, xsdba 15 s to 6, from the second session on, but it gave wrong values |
+| Launch with the kept description, repeat the import meanwhile, and retire the launch only if both agree | Not built. It is safe, but must hold back effects, and launch again after a difference |
 
-A stale description gives a wrong value only if a package's default has changed and the program assigns the former default. An entry is therefore keyed by the
-environment, the host and the interpreter, and holds a digest of every path that the import opened, examined or listed: 4,800 for xclim, checked in 45 ms. An import
-that fails, follows a setup, starts a process or connects to anything is not kept. Strings are stored as digests, since a package may read a credential. A file that only
-compiled code reads during an import is not seen.
+A stale description gives a wrong value if a package's default has changed and the program assigns the former default. An entry was keyed by the
+environment, the host and the interpreter, and held a digest of every path that the import opened, examined or listed: 4,800 for xclim, checked in 45 ms. That cannot
+cover the clock or compiled code: see [the review](../measurements/review-of-launch-shortcuts.md).
 
 | Change for later calls of xsdba | Its own gain |
 | --- | --- |
@@ -130,7 +130,7 @@ compiled code reads during an import is not seen.
 
 **What stands in the way.** The second call that follows xclim still takes 3 s, because pint's cache has really changed: both of xsdba's functions compare 8,000 objects
 again, and the executors reset their packages. In a later call an executor spends about half of its samples outside the function: on the files of the function's packages,
-which key its result for a retry, and on its watch. xclim's first call in a later session is 1 to 3 s behind Dask's, of which 0.6 s precede the launch.
+which key its result for a retry, and on its watch. Even with a kept description, xclim's first call was 1 to 3 s behind Dask's.
 
 ## What no comparison can show
 

@@ -19,7 +19,7 @@ import scipy.ndimage
 import xarray as xr
 
 import reorder as ro
-from reorder.user_code import classification
+from reorder.user_code import classification, fresh_import
 from reorder.user_code.assigned_globals import MAX_CACHE_BYTES
 from tests.integration.test_installed_packages import client as client
 from tests.integration.test_installed_packages import cluster as cluster
@@ -323,6 +323,27 @@ def test_the_first_attribute_of_a_packages_function_arrives(install_module, para
     assert get_values(module.add) == {2}
     del module.add.offset
     assert get_values(module.add) == {1}
+
+
+def test_a_later_session_describes_an_import_that_reads_the_clock_again(install_module):
+    """Otherwise a program that sets a package's date to the previous day would seem to change nothing."""
+    install_module("import_time", "import time; IMPORT_TIME = time.time_ns()")
+    time.sleep(0.1)  # The modification time of the module then precedes both sessions.
+
+    def describe_in_new_session():
+        fresh_import._kept_states.clear()
+        return fresh_import.find_fresh_state(["import_time"], ["import_time"], ()).modules["import_time"]
+
+    assert describe_in_new_session()["IMPORT_TIME"] != describe_in_new_session()["IMPORT_TIME"]
+
+
+def test_a_cached_hash_of_a_string_has_the_value_of_the_client(client):
+    @functools.cache
+    def get_seed(name):
+        return hash(name) % 2**32
+
+    expected = get_seed("temperature")
+    assert get_values(lambda tile: tile + get_seed("temperature")) == {expected}
 
 
 def test_the_constants_of_unittest_mock_are_no_patches(client):

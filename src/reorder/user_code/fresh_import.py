@@ -16,15 +16,6 @@ from contextlib import suppress
 from importlib import import_module
 from typing import Any, NamedTuple
 
-from xxhash import xxh3_128
-
-from reorder.user_code.import_cache import (
-    ImportInputs,
-    InputRecorder,
-    make_entry_name,
-    read_entry,
-    write_entry,
-)
 from reorder.user_code.object_graph import Members, is_buffer, is_generator, read_members, read_module_members
 from reorder.user_code.package_scope import (
     find_dependencies,
@@ -45,13 +36,7 @@ _PROGRAM = (
 )
 
 Description = str | int
-"""The result of describe_leaf, or an index of FreshState.objects."""
-
-
-def describe_leaf(value: object) -> str:
-    """Like identify_value, but a string, which may be a credential, reaches the disk only as a digest."""
-    text = identify_value(value)
-    return xxh3_128(text.encode()).hexdigest() if type(value) in (str, bytes) else text
+"""The result of identify_value, or an index of FreshState.objects."""
 
 
 class FreshObject(NamedTuple):
@@ -95,19 +80,13 @@ def find_fresh_state(first_names: list[str], module_names: Collection[str], setu
     packages = set(filter(is_inspected_module, map(get_package_name, module_names)))
     imported_names = [name for name in list(sys.modules) if name in module_names]
     other_names = list_imported_modules(filter(is_inspected_module, find_dependencies(packages, False)))
-    arguments = first_names, imported_names, other_names, setups
-    if (data := read_entry(entry_name := make_entry_name(*arguments))) is None:
-        data, inputs = _import_in_new_process(*arguments)
-        if inputs is not None and not setups:  # The effects of a setup are part of its contract.
-            write_entry(entry_name, inputs, data)
-    state: FreshState = pickle.loads(data)
+    state = _import_in_new_process(first_names, imported_names, other_names, setups)
     specs = {name: get_module_spec(name) for name in [*imported_names, *state.modules]}
     _kept_states.appendleft(_KeptState(state, first_names, setups, specs, state.read_variables()))
     return state
 
 
-def _import_in_new_process(*arguments: object) -> tuple[bytes, ImportInputs | None]:
-    """Return the pickled FreshState, and what it depends on if that is known."""
+def _import_in_new_process(*arguments: object) -> FreshState:
     options = ["-B"] * sys.dont_write_bytecode + ["-O"] * sys.flags.optimize
     # A process that an import starts would keep a pipe open, and a plot's window would block the import.
     with tempfile.TemporaryFile() as output, tempfile.TemporaryFile() as errors:
@@ -133,8 +112,8 @@ def _import_in_new_process(*arguments: object) -> tuple[bytes, ImportInputs | No
                 f"a new interpreter {failure} when it imported {arguments[0]}, so the program's changes to "
                 "those packages are unknown: " + errors.read()[-2000:].decode(errors="replace")
             )
-        result: tuple[bytes, ImportInputs | None] = pickle.load(output)
-    return result
+        state: FreshState = pickle.load(output)
+    return state
 
 
 class _Describer:
@@ -157,7 +136,7 @@ class _Describer:
         if id(value) in self._indices:
             return self._indices[id(value)][0]
         if (members := read_members(value)) is None and not (is_buffer(value) or is_generator(value)):
-            return describe_leaf(value)
+            return identify_value(value)
         self._indices[id(value)] = (len(self.objects), value)
         self.objects.append(
             item := FreshObject(identify_value(value, members is not None), None if members is None else {})
@@ -170,7 +149,7 @@ class _Describer:
 def write_fresh_state(
     first_names: list[str], imported_names: list[str], other_names: list[str], setups: Setups
 ) -> None:
-    """In the new interpreter: write the result of _import_in_new_process to the standard output, and exit.
+    """In the new interpreter: write a FreshState to the standard output, and exit.
 
     It describes imported_names, and those of other_names that get imported with them.
     """
@@ -190,7 +169,6 @@ def write_fresh_state(
             return super().__getitem__(name)
 
     os.environ.__class__ = RecordingEnvironment
-    recorder = InputRecorder()
     pending = {*imported_names, *other_names}
     for names in [first_names, *zip(imported_names)]:
         if names is first_names or names[0] in pending:
@@ -201,11 +179,6 @@ def write_fresh_state(
             for name in [item for item in list(sys.modules) if item in pending]:
                 pending.remove(name)
                 modules[name] = describer.describe_module(name)
-    state = FreshState(modules, describer.objects, tuple(sorted(variables)))
-    # The cause of a failed import, such as a lack of memory, may be gone in the next session.
-    inputs = (
-        None if pending.intersection(imported_names) else recorder.finish_recording(state.import_variables)
-    )
-    pickle.dump((pickle.dumps(state), inputs), output)
+    output.write(pickle.dumps(FreshState(modules, describer.objects, tuple(sorted(variables)))))
     output.flush()
     os._exit(0)  # An imported package may have started threads.

@@ -5,7 +5,7 @@ from contextvars import ContextVar, copy_context
 from types import FunctionType, MethodType
 from typing import Any, NamedTuple
 
-from reorder.user_code.fresh_import import Description, FreshState, describe_leaf
+from reorder.user_code.fresh_import import Description, FreshState
 from reorder.user_code.object_graph import (
     IMMUTABLE_TYPES,
     SCALAR_TYPES,
@@ -45,7 +45,7 @@ class Change(NamedTuple):
     site: Site
     """Of value."""
     fresh_text: str | None = None
-    """The result of describe_leaf in the fresh import, if that has the member."""
+    """The result of identify_value in the fresh import, if that has the member."""
 
     @property
     def was_empty(self) -> bool:
@@ -115,7 +115,7 @@ class PackageComparison:
             value, description = members[key], fresh.get(identifier)
             if _is_console_object(value, description):
                 continue
-            if type(description) is str and _is_equivalent(describe_leaf(value), description):
+            if type(description) is str and _is_equivalent(identify_value(value), description):
                 continue
             member_site = site.enter_member(owner, key)
             fresh_text = self._fresh.objects[description].text if type(description) is int else description
