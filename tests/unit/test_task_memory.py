@@ -11,7 +11,7 @@ from reorder.node.scheduling import scratch
 from reorder.primitives.expressions import Blockwise, Elementwise, KernelCall, KernelOutput, Source, Stored
 from reorder.primitives.payload import Payload
 from reorder.primitives.planning import plan_tile_loop
-from reorder.primitives.stage import Operand, Stage, make_identity_axes
+from reorder.primitives.stage import AxisMap, Operand, Stage, make_identity_axes
 from reorder.protocol.messages import Squash
 from reorder.storage import persistence, segment_writer
 from tests.unit.scripted_node import ScriptedNode, make_dispatch, make_version
@@ -165,3 +165,11 @@ def test_estimate_covers_a_source_that_is_wider_than_its_expression():
     loop = plan_tile_loop((((10, 200),),), 200)
     stage = Stage(loop, (Operand(mask, make_identity_axes(1)),), (), Payload(b""), lazy_operands=True)
     assert scratch._estimate_scratch_bytes(stage, 0, False) == 3 * 80
+
+
+@pytest.mark.parametrize(("depth", "expected_bytes"), [(0, 2 * 8000), (1, 3 * 8008)])
+def test_estimate_covers_the_copy_of_a_tile_with_a_halo(depth, expected_bytes):
+    loop = plan_tile_loop((((1000, 2),),), 1)
+    operand = Operand(Stored(make_version(1, (2000,), (1000,))), (AxisMap(0, loop.tiles[0], depth, depth),))
+    stage = Stage(loop, (operand,), (), Payload(b""), per_tile=True)
+    assert scratch._estimate_scratch_bytes(stage, 0, False) == expected_bytes

@@ -11,17 +11,19 @@ from reorder.node.scheduling.task import (
 )
 from reorder.primitives.decoded_cache import get_cache_capacity
 from reorder.primitives.expressions import (
+    Concatenate,
     Expression,
     Reads,
     Source,
     Stored,
+    Strided,
     collect_reads,
     has_source,
     iterate_nodes,
 )
 from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.scratch_arrays import reads_scratch
-from reorder.primitives.stage import Stage
+from reorder.primitives.stage import Stage, group_reads
 from reorder.protocol.grid import get_region_shape
 from reorder.storage.interface import StorageFullError, Store
 
@@ -144,7 +146,7 @@ def _estimate_scratch_bytes(stage: Stage, block: int, side_effects: bool) -> int
     if stage.writes_scratch:
         copy_count = int(stage.buffers_object)
     sizes = [item.version.get_region_nbytes(item.version.get_block_region(block)) for item in stage.outputs]
-    recomputed_bytes = 0
+    recomputed_bytes = assembled_bytes = 0
     for operand in stage.operands:
         expression, region = operand.expression, operand.get_region(stage.loop, tile_ranges)
         nbytes = prod(get_region_shape(region)) * expression.dtype.itemsize
@@ -159,8 +161,16 @@ def _estimate_scratch_bytes(stage: Stage, block: int, side_effects: bool) -> int
             reads: Reads = []
             collect_reads(expression, region, reads)
             nbytes = min(nbytes, sum(version.get_region_nbytes(part) for version, part in reads))
+            if stage.per_tile and not _is_block_view(expression, reads):
+                assembled_bytes += nbytes
         sizes.append(nbytes)
-    return max(copy_count * max(sizes, default=0), RECOMPUTED_COPIES * recomputed_bytes)
+    return max(copy_count * max(sizes, default=0) + assembled_bytes, RECOMPUTED_COPIES * recomputed_bytes)
+
+
+def _is_block_view(expression: Expression, reads: Reads) -> bool:
+    """Otherwise, as with a halo, the operand stays in private memory beside the temporaries of a function."""
+    is_selection = all(type(node) in (Stored, Strided, Concatenate) for node in iterate_nodes(expression))
+    return is_selection and len(reads) <= 1 and len(group_reads(reads)) <= 1
 
 
 def _get_recomputed_tile_bytes(expression: Expression) -> int:
