@@ -134,7 +134,10 @@ def serve_runs(
             run["dirtied"] = ratios["dirtied_bytes"]
             if "failure" in run:
                 failed_runs[variant], running_cluster = run, None
-                cluster_stack.close()
+                try:
+                    cluster_stack.close()
+                except Exception as error:  # Such as nodes that cannot save the arrays of the failed run.
+                    run["failure"] += f"; closing the cluster raised {type(error).__name__}: {error}"
             else:
                 files.collect_outputs(run.pop("series"))
             return run
