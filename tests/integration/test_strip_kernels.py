@@ -71,6 +71,18 @@ def test_contractions_of_computed_operands(client, tmp_path, is_file, chunks):
         assert_same(contract(array), contract(values), rtol=1e-4, atol=0.01, context=index)
 
 
+@pytest.mark.usefixtures("merged_counts")
+@pytest.mark.parametrize("axis", [0, 1, 2])
+def test_the_bits_of_a_contraction_do_not_depend_on_fusion(client, axis):
+    shape = (301, 37, 211)
+    array = ro.asarray(make_values(shape, np.float32), chunks=(301, 19, 211))
+    weights = ro.asarray(make_values((shape[axis],), np.float32, 1))
+    stored = array * 3
+    client.sync()
+    fused = np.tensordot(array * 3, weights, (axis, 0))
+    assert fused.compute().tobytes() == np.tensordot(stored, weights, (axis, 0)).compute().tobytes()
+
+
 @pytest.mark.parametrize("min_periods", [None, 1, 4])
 @pytest.mark.parametrize("name", ["mean", "sum", "max"])
 def test_rolling_over_a_padded_array(client, name, min_periods):

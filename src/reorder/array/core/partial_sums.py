@@ -107,18 +107,12 @@ def _view_kept_axes(context: TaskContext, summed_axes: AxisTuple) -> NDArray[Any
 
 def _sum_strips(
     function: Callable[..., Any], summed_axes: AxisTuple, context: TaskContext, *readers: RegionReader
-) -> Any:
+) -> None:
     """Like _reshape_partial_sum, without temporaries of the size of the block."""
-    stage = context.stage
-    if not _has_temporaries(stage.operands, stage.loop, context.outputs[0].dtype):
-        return _reshape_partial_sum(
-            function, context, *[item.evaluate_piece(item.region) for item in readers]
-        )
-    output = _view_kept_axes(context, summed_axes)
-    for key, result in _iterate_strip_sums(function, summed_axes, context.region, stage.operands, readers):
+    output, operands = _view_kept_axes(context, summed_axes), context.stage.operands
+    for key, result in _iterate_strip_sums(function, summed_axes, context.region, operands, readers):
         target = slice_array(output, key)
         target[...] = np.reshape(result, target.shape)
-    return None
 
 
 def _sum_pieces(
@@ -189,6 +183,7 @@ def add_block_sum(
     allows_strips says that a call of function has little cost besides that per element of the loop.
     """
     is_streaming = any(has_source(item.expression) and _spans_loop(item, loop) for item in operands)
+    # Strips change the rounding, so the choice must precede fusion, which depends on the timing of batches.
     has_strips = allows_strips and _has_temporaries(operands, loop, dtype)
     if is_streaming:
         state_bytes = max(1, prod(trailing_shape) * dtype.itemsize)
@@ -198,7 +193,7 @@ def add_block_sum(
         pieces = _divide_large_tiles(launch.session.cluster_shape, loop, operands, summed_axes)
     if pieces is not None:
         kernel = pack_kernel(_sum_pieces, function, pieces, has_strips)
-    elif allows_strips:  # Fusion may still replace a stored operand by its expression.
+    elif has_strips:
         kernel = pack_kernel(_sum_strips, function, tuple(summed_axes))
     else:
         kernel = pack_kernel(_reshape_partial_sum, function)
@@ -206,7 +201,7 @@ def add_block_sum(
         _SumReducer(), tuple(summed_axes), (dtype,), (dtype,), trailing_shape=trailing_shape
     )
     (result,) = add_partial_results(
-        launch, plan, loop, lambda _: kernel, operands, lazy_operands=pieces is not None or allows_strips
+        launch, plan, loop, lambda _: kernel, operands, lazy_operands=pieces is not None or has_strips
     )
     return Tiled(result, (*get_result_tiles(loop.tiles, plan.axes, False), *make_single_tile(trailing_shape)))
 
