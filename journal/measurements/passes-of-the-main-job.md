@@ -45,10 +45,9 @@ and these gains are too small for M6's target.
 
 ## Reruns
 
-A function whose result is not stored ran one tile twice in each executor, for each set of arguments. With 72 tiles on 32 executors that
-is 44% more calls. Now each executor repeats one tile for new code. For other arguments it repeats only a task that holds every 17th tile,
-which includes the first, and a recomputation against known digests repeats nothing. A function that varies only on unsampled tiles is still
-caught by its digests, as before, at its first recomputation.
+A function whose result is not stored runs one tile twice in each executor, for each set of arguments. With 72 tiles on 32 executors that
+is 44% more calls. A recomputation against known digests repeats nothing. When the figures above were taken, known code with other arguments
+repeated only a task that held every 17th tile. The [review](review-of-kernels.md) removed that sample, since it lost results.
 
 ## What failed or was not built
 

@@ -54,3 +54,18 @@ def test_arguments_that_make_known_code_irreproducible_are_refused_at_their_line
     assert_same(series.map_blocks(add_noise, 0.0, dtype=float).max(axis=0), VALUES.max(axis=0))
     with pytest.raises(ro.UnrepeatableResultError, match="two different results"):
         series.map_blocks(add_noise, 1.0, dtype=float)
+
+
+def test_each_executor_repeats_a_tile_for_new_arguments_of_known_code(shared_cluster, tmp_path):
+    constant_corners = (float(VALUES[0, 0, 0]), float(VALUES[0, 12, 10]))  # Of tiles 0 and 17.
+
+    def add_noise(tile, scale):
+        if scale and tile[0, 0, 0] not in constant_corners:
+            return tile + scale * np.random.normal(size=tile.shape)
+        return tile
+
+    with connect_with_capacity(shared_cluster, 0.4):
+        archive = open_archive(tmp_path, (24, 4, 5))
+        assert_same(archive.map_blocks(add_noise, 0.0, dtype=float).max(axis=0), VALUES.max(axis=0))
+        with pytest.raises(ro.UnrepeatableResultError, match="two different results"):
+            archive.map_blocks(add_noise, 1.0, dtype=float)

@@ -53,8 +53,6 @@ from reorder.user_code.task_scope import get_task_scope, isolate_modules
 RERUN_SECONDS = 0.02
 RERUN_FRACTION = 0.02
 """A tile runs twice only if it takes less than RERUN_SECONDS, or less than this fraction of its task."""
-REPEATED_TILE_INTERVAL = 17
-"""A prime, so that the sample covers all rows and columns of most grids."""
 MAX_COMPARED_KERNEL_BYTES = 1 << 20
 MAX_CACHED_KERNEL_BYTES = 1 << 16
 _RESUMABLE_FLAGS = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
@@ -85,14 +83,12 @@ def _has_object_operand(stage: Stage) -> bool:
     return any(operand.expression.dtype.hasobject for operand in stage.operands)
 
 
-def _needs_repetition_check(stage: Stage, manifest: CodeManifest, run: BlockRun) -> bool:
-    """Each executor runs one tile twice for new code, and for other arguments only a tile of a sample."""
+def _needs_repetition_check(stage: Stage, run: BlockRun) -> bool:
+    """Each executor runs one tile twice for each function and its arguments, unless digests verify it."""
     assert stage.kernel is not None
     if (is_rerun_equal := get_function_record(stage.kernel.get_digest()).is_rerun_equal) is not None:
         return not is_rerun_equal
-    is_known_code = get_function_record(manifest.code_digest).has_repeated_digest
-    is_in_sample = -run.first_tile % REPEATED_TILE_INTERVAL < run.tile_count
-    return not run.has_known_digests and (is_in_sample or not is_known_code)
+    return not run.has_known_digests
 
 
 class UserTaskMonitor:
@@ -282,7 +278,7 @@ class UserTaskMonitor:
             )
             if checks_streams or (checks_state and len(data) < MAX_COMPARED_KERNEL_BYTES):
                 initial_state = self._capture_state(kernel, manifest)
-            checks_repetition = bool(stage.digested) and _needs_repetition_check(stage, manifest, run)
+            checks_repetition = bool(stage.digested) and _needs_repetition_check(stage, run)
             if stage.digested and not (checks_repetition or is_sampled):
                 run.forbid_rerun()
             start = time.perf_counter()
@@ -297,7 +293,6 @@ class UserTaskMonitor:
             elif stage.digested:
                 if checks_repetition:
                     self._check_repeatable(stage, run, kernel)
-                    code_record.has_repeated_digest = True
             elif is_sampled and is_cheap and not is_suspect:
                 check_rerun(code_record, run, kernel, self._capture)
             if is_sampled and self._can_verify:
