@@ -135,3 +135,22 @@ def test_error_in_a_result_that_one_reduction_uses_is_raised_by_its_function(cli
     with pytest.raises(KeyError) as raised:
         open_archive(tmp_path).map_blocks(reject_last_map, dtype=float).mean()
     assert ro.get_fault(raised.value).operation == "map_blocks"
+
+
+def test_random_result_is_written_although_its_drop_is_predicted(client, series):
+    def add_noise_to_one_tile(tile, block_id):
+        return tile + np.random.default_rng().random() * (block_id == (0, 3, 2))
+
+    series = series.map_blocks(add_noise_to_one_tile, dtype=float)
+    if client.session.is_predicting:
+        series = series.map_blocks(np.negative, dtype=float)
+    assert np.count_nonzero(np.asarray(series) - VALUES) == 24 * 4 * 5
+
+
+def test_result_that_depends_on_a_file_is_written_although_its_drop_is_predicted(client, series, tmp_path):
+    np.save(path := str(tmp_path / "offset.npy"), 1)
+    series = series.map_blocks(lambda tile: tile + np.load(path), dtype=float)
+    if client.session.is_predicting:
+        series = series.map_blocks(np.negative, dtype=float)
+    np.save(path, 2)
+    np.testing.assert_array_equal(series, VALUES + 1)

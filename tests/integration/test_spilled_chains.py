@@ -63,3 +63,14 @@ def test_error_leaves_the_stored_result_of_the_previous_step(client, series):
             series = series.map_blocks(add_step, step=step, dtype=float)
     np.testing.assert_array_equal(series, VALUES + 1 + 2)
     assert count_recomputed_tiles(client) == 0
+
+
+def test_random_result_is_stored_although_its_drop_is_predicted(client, series):
+    def add_noise_to_one_tile(tile, block_id):
+        return tile + np.random.default_rng().random() * (block_id == (0, 2, 3))
+
+    series = series.map_blocks(add_noise_to_one_tile, dtype=float)
+    if client.session.is_predicting:
+        series = series.map_blocks(np.negative, dtype=float)
+    assert np.count_nonzero(np.asarray(series) - VALUES) == 24 * 4 * 5
+    assert client.get_stats()["launches_forwarded"] == 0

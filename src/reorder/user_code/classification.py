@@ -108,6 +108,11 @@ class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
     """It names a clock or a source of random numbers, which only some of its tiles may use."""
 
     @property
+    def can_differ_on_rerun(self) -> bool:
+        """Whether a tile's result may depend on a clock, random numbers or a file."""
+        return self.can_vary or self.can_read_files or self.has_untracked_file_access
+
+    @property
     def packages(self) -> set[str]:
         """The third-party packages of library_modules."""
         return set(map(get_package_name, self.library_modules)) - sys.stdlib_module_names

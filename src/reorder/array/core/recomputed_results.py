@@ -53,7 +53,7 @@ def choose_retention(
     manifest = kernel.get_manifest()
     prefers_cache = any(has_rechunk(item.expression) for item in operands) and not (
         # After an eviction, such a function could return other values, and the result would be lost.
-        manifest and (manifest.can_vary or manifest.can_read_files or manifest.has_untracked_file_access)
+        manifest and manifest.can_differ_on_rerun
     )
     # A loop of larger results would commit each one, and so copy it, in order to free the one before.
     max_fraction = 1 / WORKING_SET_FACTOR if prefers_cache else MAX_STORED_FRACTION

@@ -22,24 +22,24 @@ def should_prefer_scratch(launch: Launch, nbytes: int) -> bool:
     return not session.scratch.can_cache(nbytes)
 
 
-def should_forward_spilled_result(launch: Launch, kernel: Payload, nbytes: int) -> bool:
+def should_forward_spilled_result(launch: Launch, nbytes: int) -> bool:
     """Return whether a result fits only on the disks, so that a chain should store only its last one."""
-    manifest, session = kernel.get_manifest(), _get_session(launch)
-    return (
-        get_policy(launch).would_spill(nbytes)
-        and (nbytes <= session.get_free_bytes() or session.forwarder.awaits_consumer)
-        and not launch.properties.has_side_effects
-        and not (manifest and (manifest.is_irreproducible or manifest.can_read_files))
+    session = _get_session(launch)
+    return get_policy(launch).would_spill(nbytes) and (
+        nbytes <= session.get_free_bytes() or session.forwarder.awaits_consumer
     )
 
 
-def try_forwarding(launch: Launch) -> bool:
+def try_forwarding(launch: Launch, kernel: Payload) -> bool:
     """Return whether to describe launch with digests, so that it can share a pass with the next functions.
 
-    Unless it does, leaving its `with` block raises NotForwardedError.
+    Unless it does, leaving its `with` block raises NotForwardedError. If the drop of its result has been
+    mispredicted, kernel runs again, and must then return the same values.
     """
-    session = _get_session(launch)
-    if session.mode != "precise" or session.runahead is None:
+    session, manifest = _get_session(launch), kernel.get_manifest()
+    if session.mode != "precise" or session.runahead is None or launch.properties.has_side_effects:
+        return False
+    if manifest and (manifest.is_irreproducible or manifest.can_differ_on_rerun):
         return False
     session.forwarder.exported_origin = launch.origin
     return True
