@@ -172,7 +172,7 @@ def test_any_damaged_byte_of_a_table_or_page_is_reported(tmp_path):
                 original[:position] + bytes([original[position] ^ mask]) + original[position + 1 :]
             )
             scratch_arrays._table_windows.clear()
-            with pytest.raises(ScratchError):
+            with pytest.raises(ScratchError, match="a/0"):
                 array[0:2, 0:64, 0:128]
 
 

@@ -48,6 +48,8 @@ MAX_REMOTE_BATCH_BYTES = 32 << 20
 """Of the stored pages that are read together. Only requests to an object store run concurrently."""
 MAX_GROUP_REQUESTS = 1024
 """Their tables are read together."""
+MAX_PAGE_OFFSET = 1 << 62
+"""A read at a larger offset can overflow off_t."""
 WINDOW_ENTRY_COUNT = 512
 MAX_CACHED_WINDOWS = 256
 
@@ -211,8 +213,8 @@ class ScratchArray:
                 entries.append(
                     entry := TABLE_ENTRY.unpack_from(windows[key, page - index], TABLE_ENTRY.size * index)
                 )
-                if entry[1] > read.page_bytes:
-                    raise self._make_read_error(f"is damaged (the table of {key} has an invalid size)")
+                if entry[0] > MAX_PAGE_OFFSET or entry[1] > read.page_bytes:
+                    raise self._make_read_error(f"is damaged (the table of {key} has an invalid entry)")
             result.append(entries)
         return result
 
