@@ -1,30 +1,36 @@
-# Review of scratch
+# Review of compressed scratch, writer slots, shared passes and forwarded chains
 
-## Bugs
+NumPy was the oracle of every run.
 
-| Bug | Cause | State |
-| --- | --- | --- |
-| A cluster from `reorder restore` deleted the live arrays of its original | Both have one certificate, and so one prefix | Fixed. Names end with the history id, and a client deletes only those of its own history. Arrays from before a restore are left behind, because the original may still need them |
-| After the drop of an input in scratch, a fault's queries reported damaged scratch | Faults checked and pinned only stored versions | Fixed. They raise `DiscardedArrayError`, and `rerun_task` pins the input |
-| `rolling(time=5).sum().max("time")` over one map per chunk was refused, also by release 0.4 | 81 blocks of buffered passes each had a partial state of 4 MB | Fixed. If those states exceed the capacity, long tasks read without buffers. The archive is decoded 1.0 times with scratch, and 2.1 without |
-| `cumsum("time").mean("time")` in that layout decodes 3.0 times | The states of a whole map exceed a task's limit, so two tasks decode each chunk. Tasks also start inside segments | Open, diagnosed only. The strict xfail covers the second cause |
-| `f(archive).mean()` took 13.1 s with scratch and 8.8 s without, in single runs under load | The result is still referenced when its consumer is launched, so it is written. It is decoded once instead of twice | Open, as a cost |
+## Found
 
-One run on MinIO had raised `ClusterMemoryError` inside a launch. The guess was that producers outrun slow writers. With
-0.3 s added to each write to a directory, two nodes of 256 MiB without disks and 830 MB of data, it did not occur.
+**A predicted drop decided a lifetime.** A function's result kept only its digests if a fork saw the program drop it. With scratch that
+applied to any function, and on disks to any that did not read files. If the prediction was wrong, as after an interrupt or with an argument that
+differs in the fork, the result had to be computed again. A function that drew random numbers in one tile, or read a file that then changed,
+raised `RecomputationError` in every consumer, although its result would have fitted. The sample of tiles that run twice missed 4 of 5 such tiles on disks.
 
-## Without findings
+Such functions are now stored, by the predicate that the cache already used. Each step of a chain of them is therefore written.
+The main job's filter is not among them.
 
-- An array that is held only by a view, an expression, an assignment, a function's result, a published name or a rollback target.
-- A later client with another scratch or none, user files in the directory, and a checkpoint of an array in scratch.
-- Commits after a durable sync, followed by a restart. Relative paths for `LocalCluster`, `SlurmCluster` and `reorder up`.
-- An interrupt in both modes, and 30 random programs of 14 steps with task errors, irreproducible functions and a killed node.
-- The xarray job of `benchmarks.beyond_memory` at memory 0.25 on 2.5 GB, verified: decoded 1.0, read 9.3 and written 3.8 times.
-- Six runs of the tests on S3.
+What remains is a known issue: a mispredicted result of a deterministic function still depends on its source. Storing it when the prediction is discarded would
+help only programs that call the runtime again before they change the source. Refusing inputs from files would give up `f(archive).mean()`.
 
-Not tested: the drop of an array during an automatic checkpoint, a paused node's late write, and a cluster that is copied
-without `reorder restore`. Such a copy has its original's history id, so the two must not share a scratch.
+**A page offset of 2**63 or more in a damaged table** raised a `ScratchError` that did not name the object. It now does.
 
-## Changed tests
+**A node exceeds `memory_limit` if one task of a chain does.** The manual promised a few percent. With tiles of a fifth of 256 MiB, the executor alone peaks
+at 304 MiB. This is now a known issue with a test.
 
-By their line counts, the commits of scratch modify only the test files that they have added. No earlier test was weakened.
+## Found nothing
+
+| Test | Size |
+| --- | --- |
+| Random cells of reductions, xarray groupings, chains and assignments, on scratch or disks, in both modes. Scalars, captured variables, errors and drops differ in the fork. Values, the line of each error, the set of warnings and leftover arrays are compared | 129 seeds, about 490 cells |
+| The same with SIGINT and killed nodes at random times. After an interrupt, the state must be that before or after its line | 142 seeds, 188 interrupts |
+| 346 MB on two nodes of 256 MiB, while executors that have a scratch object open are killed or paused for 2 s | 13 rounds, 30 faults |
+| A full `tmpfs` during a shuffle and during a forwarded chain | `ScratchError` at the first function, with the input intact |
+| One, two and three of three nodes killed between a pass and its adoption | 9 runs |
+| A client killed in a loop of chains and shared passes, then `recover_arrays` | 14 runs, no array left |
+| Ragged tiles of 19 dtypes, with big-endian, padded, long double, string and object ones | Equal values. Two `argmax` calls did not fit the test's capacity |
+| Truncated, zeroed and bit-flipped objects | 30 objects, each reported |
+
+The changed assertions of the existing tests are as strict as before. Hosts with different processors, and object stores, were not tested.
