@@ -11,6 +11,7 @@ import reorder as ro
 from benchmarks.harness.throttling import throttle_processes
 from tests.faults.test_killed_executors import kill_executor_on
 from tests.faults.test_stragglers import hang_on
+from tests.support import wait_until
 
 pytestmark = pytest.mark.long
 
@@ -73,3 +74,23 @@ def test_slow_host_does_not_repeat_side_effects(tmp_path):
         with throttle_processes(node_pids, 0.05):
             ro.map(append_text, range(6), side_effects=True)
     assert [path.read_text() for path in tmp_path.iterdir()] == ["text"] * 6
+
+
+def test_array_that_fits_only_with_the_demoted_host_is_stored():
+    def increment_tile(tile):
+        hang_on(node_pids)
+        return tile + 1
+
+    with (
+        ro.LocalCluster(3, "256MiB", disk_limit="1MiB", **OPTIONS) as cluster,
+        ro.connect(cluster, min_block_elements=1) as client,
+    ):
+        node_pids, array = cluster.node_pids[:1], ro.asarray(np.zeros((6, 65536)), chunks=(1, -1))
+        row_count = int(0.8 * client.session.get_free_bytes()) >> 20
+        deadline = time.monotonic() + 90
+        while not get_demoted_ids(cluster) and time.monotonic() < deadline:
+            array = ro.map_blocks(increment_tile, array, dtype=float)
+        wait_until(lambda: client.session.get_free_bytes() < row_count << 20)
+        result = (ro.zeros((row_count, 1 << 17), chunks=(1, -1)) + 1).persist()
+        client.sync()
+        assert result.sum().item() == row_count << 17

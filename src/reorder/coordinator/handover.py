@@ -168,7 +168,10 @@ class Handover:
     def check_health(self, now: float) -> None:
         demoted_ids = self.health.demoted_ids
         unavailable_ids = self._leaving_ids.union(self._full_ids, self.disk_errors)
-        self.health.check_members(unavailable_ids, self._shortages.has_shortage(now), now)
+        session = self._sessions.get(self._record.driver or "")
+        heartbeat = session.heartbeat if session else None
+        lacks_capacity = type(heartbeat) is DriverHeartbeat and heartbeat.lacks_capacity
+        self.health.check_members(unavailable_ids, lacks_capacity or self._shortages.has_shortage(now), now)
         if self.health.demoted_ids != demoted_ids:
             self._select_members(now)
 

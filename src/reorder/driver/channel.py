@@ -95,6 +95,10 @@ class Channel:
     def withdraw_cancellation(self) -> None:
         self.post(self._core.withdraw_cancellation)
 
+    def set_lacks_capacity(self, lacks_capacity: bool) -> None:
+        """While it is true, the leader returns the shards of unhealthy members."""
+        self.post(partial(setattr, self._core.link, "lacks_capacity", lacks_capacity))
+
     def extend_stall_timeout(self) -> None:
         """Count recovery_timeout from now, because the missing nodes are on their way."""
         self.post(self._core.recovery.extend_stall_timeout)

@@ -130,6 +130,8 @@ class DriverHeartbeat(Heartbeat):
     has_uncommitted_work: bool = False
     pins_level: bool = False
     """As in a Binding, for any value of the driver that is live or being computed."""
+    lacks_capacity: bool = False
+    """A launch waits until the unhealthy members hold shards again."""
 
 
 class DetachRequest(ControlMessage):

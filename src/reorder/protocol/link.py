@@ -87,6 +87,8 @@ class CoordinatorLink:
         """Kept current by the driver. While it is true, primaries move only if they must."""
         self.pins_level = False
         """Kept current by the driver. See DriverHeartbeat."""
+        self.lacks_capacity = False
+        """Set by the driver. See DriverHeartbeat."""
         self.lease_deadline = -inf
         """Until this time, the node may run tasks with external effects."""
         self.position: HistoryPosition | None = None
@@ -391,7 +393,12 @@ class CoordinatorLink:
         heartbeat: Heartbeat
         if isinstance(self._identity, DriverIdentity):
             heartbeat = DriverHeartbeat(
-                *common, self.position, self._identity, self.has_uncommitted_work, self.pins_level
+                *common,
+                self.position,
+                self._identity,
+                self.has_uncommitted_work,
+                self.pins_level,
+                self.lacks_capacity,
             )
         else:
             shards = sorted(self._repaired_shards), sorted(self._former_shards)

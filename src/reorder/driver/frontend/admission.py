@@ -3,6 +3,7 @@
 import gc
 from typing import NoReturn
 
+from reorder.driver.core.limits import USABLE_STORAGE_FRACTION
 from reorder.driver.core.requests import SyncLevel
 from reorder.driver.entry import Load
 from reorder.driver.frontend.atomic import apply_steps
@@ -15,12 +16,19 @@ from reorder.driver.frontend.waiting import Waiter
 from reorder.driver.launch import Launch, Origin
 from reorder.errors import ClusterMemoryError
 from reorder.primitives.repeated_work import describe_excess_work
+from reorder.protocol.cluster import View
 
 MAX_LAUNCH_PAYLOAD_BYTES = 896 << 20
 """With MAX_WINDOW_PAYLOAD_BYTES from earlier launches of the same batch, this fits in one message."""
 MAX_WINDOW_PAYLOAD_BYTES = 64 << 20
 PAYLOAD_MEMORY_DIVISOR = 8
 """Every node holds all payloads in the window, in at most this fraction of its memory_limit."""
+SHARD_RETURN_TIMEOUT = 10.0
+"""A member that is being drained, or whose disk has failed, does not get its shards back."""
+
+
+def _count_holders(view: View) -> int:
+    return len({index for shard in view.shards for index in shard.holders})
 
 
 class Admission:
@@ -33,6 +41,8 @@ class Admission:
         self._payload_bytes = 0
         self._excess_bytes = 0
         """By which the live arrays exceed a capacity that has fallen. Some of their blocks lack a copy."""
+        self._requested_epoch = 0
+        """The latest in which the return of shards was requested."""
 
     def get_free_bytes(self) -> int:
         """Return the capacity for one copy that neither live arrays nor unretired launches take."""
@@ -121,14 +131,37 @@ class Admission:
     def reclaim_storage(self, nbytes: int) -> bool:
         """Free what is no longer live until nbytes fit, and return whether they do."""
         channel = self._queue.channel
-        if not channel.limits.can_store(0, nbytes):
+        if channel.limits.can_store(0, nbytes):
+            # Retirement frees the dead versions that are not committed, and copies nothing.
+            for level in (SyncLevel.OBSERVABLE, SyncLevel.COMMITTED):
+                self._waiter.wait_for_level(level)
+                if self._can_store(nbytes):
+                    return True
+        return self._request_shard_return(nbytes)
+
+    def _request_shard_return(self, nbytes: int) -> bool:
+        """Return whether nbytes fit once the members that lost their shards for being slow have them back."""
+        channel, backend = self._queue.channel, self._queue.backend
+        view = channel.view
+        if view is None or view.epoch == self._requested_epoch or _count_holders(view) == len(view.members):
             return False
-        # Retirement frees the dead versions that are not committed, and copies nothing.
-        for level in (SyncLevel.OBSERVABLE, SyncLevel.COMMITTED):
-            self._waiter.wait_for_level(level)
-            if self._can_store(nbytes):
-                return True
-        return False
+        storage_bytes = sum(member.memory_bytes + member.disk_bytes for member in view.members)
+        capacity_bytes = USABLE_STORAGE_FRACTION * storage_bytes / view.replica_count
+        if nbytes > capacity_bytes:
+            return False
+        self._waiter.wait_for_level(SyncLevel.COMMITTED)
+        if channel.stored_bytes + nbytes > capacity_bytes:
+            return False
+        deadline, old_bytes = backend.get_time() + SHARD_RETURN_TIMEOUT, channel.limits.capacity_bytes
+        try:
+            channel.set_lacks_capacity(True)
+            self._waiter.wait_until(
+                lambda: channel.limits.capacity_bytes > old_bytes or backend.get_time() >= deadline
+            )
+        finally:
+            channel.set_lacks_capacity(False)
+        self._requested_epoch = view.epoch
+        return self._can_store(nbytes)
 
     def _require_storage(self, origin: Origin, record: LogRecord, refusal_reason: str) -> None:
         """Raise ClusterMemoryError if the launch does not fit."""
@@ -142,7 +175,7 @@ class Admission:
             return
         gc.collect()  # A traceback in a reference cycle keeps the temporaries of its frames alive.
         self._waiter.wait_for_level(SyncLevel.COMMITTED)
-        if self._can_store(nbytes):
+        if self._can_store(nbytes) or self._request_shard_return(nbytes):
             return
         error = ClusterMemoryError(
             f"{origin.operation} needs {nbytes:,} bytes, but live arrays take {channel.stored_bytes:,} "
