@@ -17,7 +17,8 @@
 - The driver maps a `Version`, by identity, to up to three sources. An id is never a key, so one that repeats after a restore matches nothing.
   The map is not stored: a later client resumes published names by their digests.
 - A checkpoint of an array, or of a transpose, flip or reshape of it, adds a source. So does storing a verified source: a restored array, one in
-  scratch, or a fingerprinted file. A partial write inherits the sources of its base for the blocks that it does not touch.
+  scratch, or a fingerprinted file. A partial write inherits the sources of its base for the blocks that it does not touch, and a
+  stage that copies a whole version inherits all of them.
 - The driver does not know which blocks are lost. It dispatches all, and the task of a block first waits for the primary's own repair. Only a
   block that no member has is read. `RetryRepairs` then lets the backups copy it.
 - The view shows a lost shard by its absent hosts. Holders that restart empty leave no such trace, so the first lost block of a version with a
@@ -27,6 +28,7 @@
 ## Limits
 
 - Nothing else runs during a refill, and it reads the lost blocks of all live arrays, whether or not the program uses them.
+  Ctrl-C and `cancel()` end it. It has no timeout, like any other read.
 - The blocks must fit beside the reserve that a repair leaves. Without it, a refill that did not fit left no space for any task. With two of four nodes left, an array of 59% of the earlier capacity was refilled, and one of 77% was not (both before the reserve).
 - One damaged object ends the refill of its array from that source, also for the lost blocks that had not been read.
 - A checkpoint of a part of an array refills nothing, and no hold keeps a checkpoint for a refill.
