@@ -246,7 +246,7 @@ def main():
     arguments = parser.parse_args()
     settings = {"nodes": 4, "executors_per_node": 1, "memory_limit": "256MiB", "failure_timeout": 1.5}
     if arguments.real_memory:
-        settings |= {"nodes": 3, "disk_limit": "4MiB"}
+        settings |= {"nodes": 3, "executors_per_node": 2, "disk_limit": "4MiB"}
     with ro.LocalCluster(**settings) as cluster:
         injector = FaultInjector(cluster, random.Random(arguments.first_seed)) if arguments.faults else None
         for seed in range(arguments.first_seed, arguments.first_seed + arguments.seed_count):

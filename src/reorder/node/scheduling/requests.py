@@ -9,9 +9,24 @@ from reorder.node.scheduling.task import (
     Task,
 )
 from reorder.primitives.stage import encode_inline
+from reorder.storage.interface import StorageFullError
 
 
-def pin_inputs(task: Task) -> list[InputPart] | None:
+def acquire_buffers(task: Task) -> list[InputPart] | None:
+    """Allocate the outputs, and return the inputs as _pin_inputs does. This can raise StorageFullError."""
+    if (inputs := _pin_inputs(task)) is None:
+        return None
+    try:
+        task.allocate_outputs()
+    except StorageFullError:
+        # The store cannot move pinned blocks, and the inputs usually follow the ranges of freed ones.
+        task.launch.context.release_buffers(task.input_buffers)
+        task.allocate_outputs()
+        return _pin_inputs(task)
+    return inputs
+
+
+def _pin_inputs(task: Task) -> list[InputPart] | None:
     """Return the inputs, or None if a local block has disappeared, for which the task then waits again.
 
     Such a block was corrupt, and a new epoch is due, or was freed under a prediction that cannot be adopted.

@@ -38,7 +38,7 @@ from reorder.node.scheduling.outcomes import (
     record_crash,
     report_unusable_input,
 )
-from reorder.node.scheduling.requests import build_request, pin_inputs
+from reorder.node.scheduling.requests import acquire_buffers, build_request
 from reorder.node.scheduling.reuse import KeptResults, can_reuse_task
 from reorder.node.scheduling.scratch import ScratchBudget
 from reorder.node.scheduling.states import (
@@ -413,9 +413,8 @@ class Scheduler:
                 split = table.split_block(task)
                 task = split.plan_subtask(cost, len(self.issue.ready))
                 table.open_subtask(split, task)
-            if (inputs := pin_inputs(task)) is None:
+            if (inputs := acquire_buffers(task)) is None:
                 return
-            task.allocate_outputs()
             slot = self.issue.assign_slot(task, now)
         except StorageFullError as error:
             if not self.issue.wait_for_storage(task):
