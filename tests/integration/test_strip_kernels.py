@@ -99,6 +99,15 @@ def test_rolling_over_a_padded_array(client, name, min_periods):
         assert (result.compute()[2, 12:-1, 12:-1] == np.float32(0.1)).all()
 
 
+@pytest.mark.parametrize("name", ["mean", "sum", "max"])
+def test_the_bits_of_a_rolling_window_do_not_depend_on_the_sign_of_nan(client, name):
+    values = make_values((30, 41), np.float32)
+    values[:, ::5], values[:, 1::7] = np.nan, -np.nan
+    array = xr.DataArray(ro.asarray(values, chunks=(7, 19)), dims=("y", "x"))
+    result = getattr(array.rolling(x=3), name)().values
+    assert np.isnan(result).any() and not np.signbit(result[np.isnan(result)]).any()
+
+
 def test_a_padded_array_shares_the_blocks_of_its_original(client):
     values = make_values((40, 30))
     array = ro.asarray(values, chunks=10)

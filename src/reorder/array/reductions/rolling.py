@@ -94,11 +94,14 @@ class WindowKernel(NamedTuple):
             counts = self._slide_axes(np.add, counts)
             totals = self._slide_axes(ufunc, select_values(is_nan, identity, values))
             np.copyto(totals, np.nan, where=counts < self.min_count)
-        if self.name != "mean":
+        if self.name == "mean":
+            np.divide(totals, counts, out=output, dtype=output.dtype.type)
+        else:
             output[...] = totals
-            return
-        np.divide(totals, counts, out=output, dtype=output.dtype.type)
-        if self.min_count != window_size or self._can_have_constant_window(values):
+        if self.min_count == window_size and (is_nan := np.isnan(output)).any():
+            # The sign of a sum of NaN and -NaN depends on its position in NumPy's loop, and so on the region.
+            np.copyto(output, np.nan, where=is_nan)
+        if self.name == "mean" and (self.min_count != window_size or self._can_have_constant_window(values)):
             # The mean of equal elements is their value, without rounding. See MeanReducer.
             low, high = self._slide_axes(np.fmin, values), self._slide_axes(np.fmax, values)
             np.copyto(output, low, where=(low == high) & np.isfinite(output) & (low != 0))
