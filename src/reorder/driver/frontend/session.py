@@ -315,10 +315,12 @@ class Session(FrontEnd):
         region = make_full_region(expression.shape)
         reads: Reads = []
         collect_reads(expression, region, reads)
-        nbytes = get_nbytes(expression)
-        if count_transferred_bytes(reads) <= 4 * nbytes + (1 << 20):
+        nbytes, transferred_bytes = get_nbytes(expression), count_transferred_bytes(reads)
+        if transferred_bytes <= 4 * nbytes + (1 << 20) or (
+            transferred_bytes <= self.max_gather_bytes and 2 * nbytes > self.get_free_bytes()
+        ):
             return self.read_region(expression, region)
-        # A sparse selection is cheaper to compact on the nodes than to transfer with its gaps.
+        # A sparse selection is cheaper to compact on the nodes than to transfer with its gaps, if it fits.
         with self.lock:
             with self.begin_launch("read") as launch:
                 tiles = tiles or tuple(
