@@ -7,6 +7,7 @@ import uuid
 import pytest
 
 import reorder as ro
+from reorder.files.object_store import fsspec_clients, s3_transfers
 from tests.integration.stores.s3_requests import SECRET, request_hooks
 
 s3fs = pytest.importorskip("s3fs")
@@ -51,6 +52,14 @@ def cluster(options):
 def client(cluster):
     with ro.connect(cluster.address, min_block_elements=1) as client:
         yield client
+
+
+@pytest.fixture(params=[False, True], ids=["event_loop", "threads"])
+def completion_path(request, monkeypatch):
+    """Also run the test with uploads confirmed and completed in threads, like those of a large write."""
+    if request.param:
+        monkeypatch.setattr(fsspec_clients, "MIN_THREADED_UPLOADS", 1)
+        monkeypatch.setattr(s3_transfers, "PAUSE_SECONDS", 0)
 
 
 @pytest.fixture

@@ -1,10 +1,14 @@
 """Values and requests that the tests of stores share."""
 
+import asyncio
+
 import numpy as np
 import pytest
 import zarr
 
 from reorder.files.object_store import clients
+from reorder.files.object_store.fsspec_clients import S3Client
+from reorder.files.object_store.s3_transfers import S3Transfers, TransferError
 
 s3fs = pytest.importorskip("s3fs")
 
@@ -17,6 +21,25 @@ request_hooks = {}
 
 UPLOAD_REQUEST = ("POST", "store.zarr/c/2/0?uploads")
 COMPLETION_REQUEST = ("POST", "store.zarr/c/2/0?uploadId")
+
+
+def intercept_completions(monkeypatch, hook):
+    """Call hook with the path before each completion of an upload. It may block, or raise OSError."""
+    complete_in_loop, complete_in_thread = S3Client.complete_upload, S3Transfers.complete_upload
+
+    async def intercept_in_loop(client, key, upload):
+        await asyncio.to_thread(hook, client._get_path(key))
+        await complete_in_loop(client, key, upload)
+
+    def intercept_in_thread(transfers, path, upload):
+        try:
+            hook(path)
+        except OSError as error:
+            raise TransferError from error
+        complete_in_thread(transfers, path, upload)
+
+    monkeypatch.setattr(S3Client, "complete_upload", intercept_in_loop)
+    monkeypatch.setattr(S3Transfers, "complete_upload", intercept_in_thread)
 
 
 def read_objects(url, options):

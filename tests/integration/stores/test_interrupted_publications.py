@@ -19,7 +19,7 @@ import zarr
 
 import reorder as ro
 from reorder.files import zarr_transaction
-from reorder.files.object_store import publication, staging
+from reorder.files.object_store import fsspec_clients, publication, staging
 from reorder.files.object_store.event_loop import wait_for
 from reorder.files.object_store.fsspec_clients import S3Client
 from reorder.files.object_store.store_client import StoreClient
@@ -27,6 +27,7 @@ from tests.integration.stores.s3_requests import (
     COMPLETION_REQUEST,
     UPLOAD_REQUEST,
     VALUES,
+    intercept_completions,
     make_store_client,
     read_objects,
     request_hooks,
@@ -38,28 +39,29 @@ pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
 CLIENT_PROGRAM = """
 import json, sys
 import reorder as ro
+from reorder.files.object_store import fsspec_clients
 
 address, url, options = sys.argv[1], sys.argv[2], json.loads(sys.argv[3])
+fsspec_clients.MIN_THREADED_UPLOADS = int(sys.argv[4])
 with ro.connect(address):
     ro.to_zarr(-ro.from_zarr(url, storage_options=options), url, overwrite=True, storage_options=options)
 """
 
 
+@pytest.mark.usefixtures("completion_path")
 def test_next_reader_completes_an_abandoned_publication(url, options, monkeypatch):
     zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
-    complete_upload = S3Client.complete_upload
 
-    async def complete_or_fail(client, key, upload):
-        if key == "c/1/0":
+    def fail_second_chunk(path):
+        if path.endswith("c/1/0"):
             raise ConnectionError
-        await complete_upload(client, key, upload)
 
     def write_and_vanish():
         with pytest.raises(ConnectionError):
             ro.to_zarr(ro.asarray(-VALUES, chunks=(4, 6)), url, overwrite=True, storage_options=options)
 
     with monkeypatch.context() as patch:
-        patch.setattr(S3Client, "complete_upload", complete_or_fail)
+        intercept_completions(patch, fail_second_chunk)
         patch.setattr(staging.ObjectStagingArea, "close", lambda area: None)
         (thread := threading.Thread(target=write_and_vanish)).start()
         thread.join()
@@ -72,10 +74,11 @@ def test_next_reader_completes_an_abandoned_publication(url, options, monkeypatc
 
 @pytest.mark.long
 @pytest.mark.parametrize(("request_key", "sign"), [(UPLOAD_REQUEST, 1), (COMPLETION_REQUEST, -1)])
+@pytest.mark.usefixtures("completion_path")
 def test_killed_client_leaves_the_old_or_the_new_store(client, cluster, url, options, request_key, sign):
     zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
     client.close()
-    arguments = [cluster.address, url, json.dumps(options)]
+    arguments = [cluster.address, url, json.dumps(options), str(fsspec_clients.MIN_THREADED_UPLOADS)]
     with subprocess.Popen([sys.executable, "-c", CLIENT_PROGRAM, *arguments]) as process:
         request_hooks[request_key] = process.kill
     assert process.returncode == -signal.SIGKILL
@@ -87,6 +90,7 @@ def test_killed_client_leaves_the_old_or_the_new_store(client, cluster, url, opt
 
 
 @pytest.mark.long
+@pytest.mark.usefixtures("completion_path")
 def test_writer_retries_after_a_reader_has_aborted_its_publication(url, options, monkeypatch):
     zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
     monkeypatch.setattr(publication, "LOCK_IDLE_TIMEOUT", 0)
@@ -104,6 +108,37 @@ def test_writer_retries_after_a_reader_has_aborted_its_publication(url, options,
     np.testing.assert_array_equal(observed, [VALUES, VALUES])
     np.testing.assert_array_equal(zarr.open_array(url, mode="r", storage_options=options), -VALUES)
     assert len(read_objects(url, options)) == 3
+
+
+@pytest.mark.long
+@pytest.mark.usefixtures("completion_path")
+def test_completion_that_outlasts_an_interrupt_changes_no_later_store(url, options, monkeypatch):
+    zarr.create_array(url, data=VALUES, chunks=(4, 6), storage_options=options)
+    is_interrupted, is_resumed = threading.Event(), threading.Event()
+
+    def interrupt_and_block(path):
+        if path.endswith("c/1/0") and not is_interrupted.is_set():
+            is_interrupted.set()
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+            is_resumed.wait()
+
+    intercept_completions(monkeypatch, interrupt_and_block)
+    old_threads, old_handler = (
+        set(threading.enumerate()),
+        signal.signal(signal.SIGINT, signal.default_int_handler),
+    )
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            ro.to_zarr(ro.asarray(-VALUES, chunks=(4, 6)), url, overwrite=True, storage_options=options)
+        np.testing.assert_array_equal(zarr.open_array(url, mode="r", storage_options=options), -VALUES)
+        ro.to_zarr(ro.asarray(VALUES * 2, chunks=(4, 6)), url, overwrite=True, storage_options=options)
+    finally:
+        is_resumed.set()
+        signal.signal(signal.SIGINT, old_handler)
+    for thread in set(threading.enumerate()) - old_threads:
+        if thread.name.startswith("reorder-requests"):
+            thread.join()
+    np.testing.assert_array_equal(zarr.open_array(url, mode="r", storage_options=options), VALUES * 2)
 
 
 @pytest.mark.long

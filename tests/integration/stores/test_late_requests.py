@@ -16,7 +16,12 @@ from reorder.files.object_store import late_changes, publication
 from reorder.files.object_store.event_loop import wait_for
 from reorder.files.object_store.fsspec_clients import S3Client
 from reorder.files.object_store.store_client import StoreClient
-from tests.integration.stores.s3_requests import VALUES, make_store_client, read_objects
+from tests.integration.stores.s3_requests import (
+    VALUES,
+    intercept_completions,
+    make_store_client,
+    read_objects,
+)
 
 
 @pytest.fixture
@@ -44,7 +49,15 @@ def suspend_write(monkeypatch, write, method_name, key):
             await asyncio.to_thread(is_resumed.wait)
         return await method(client, keys, *args)
 
-    monkeypatch.setattr(S3Client, method_name, suspend_and_call)
+    def suspend_completion(path):
+        if path.endswith(key) and not is_suspended.is_set():
+            is_suspended.set()
+            is_resumed.wait()
+
+    if method_name == "complete_upload":
+        intercept_completions(monkeypatch, suspend_completion)
+    else:
+        monkeypatch.setattr(S3Client, method_name, suspend_and_call)
     with ThreadPoolExecutor(1) as pool:
         future = pool.submit(write)
 
@@ -69,6 +82,17 @@ def test_late_deletion_removes_no_chunk_of_a_later_write(url, options, monkeypat
     np.testing.assert_array_equal(zarr.open_array(url, storage_options=options), VALUES[:4] * 2)
     write_values(VALUES)
     np.testing.assert_array_equal(zarr.open_array(url, storage_options=options), VALUES)
+
+
+@pytest.mark.long
+@pytest.mark.usefixtures("completion_path")
+@pytest.mark.parametrize("row_count", [4, 8])
+def test_late_completion_changes_no_later_write(url, options, monkeypatch, write_values, row_count):
+    with suspend_write(monkeypatch, lambda: write_values(-VALUES), "complete_upload", "c/1/0"):
+        write_values(VALUES[:row_count] * 2)
+        expected_objects = read_objects(f"{url}/c", options)
+    assert read_objects(f"{url}/c", options) == expected_objects
+    np.testing.assert_array_equal(zarr.open_array(url, storage_options=options), VALUES[:row_count] * 2)
 
 
 @pytest.mark.long
@@ -113,6 +137,7 @@ def test_writer_whose_lock_is_deleted_late_still_excludes_others(url, options, m
     np.testing.assert_array_equal(zarr.open_array(url, storage_options=options), VALUES * 2)
 
 
+@pytest.mark.usefixtures("completion_path")
 def test_plan_whose_lock_was_deleted_is_completed_before_a_later_commit(
     url, options, monkeypatch, write_values
 ):
@@ -135,6 +160,7 @@ def test_plan_whose_lock_was_deleted_is_completed_before_a_later_commit(
 
 
 @pytest.mark.long
+@pytest.mark.usefixtures("completion_path")
 def test_client_without_uploads_leaves_their_plan_to_another(url, options, monkeypatch, write_values):
     (store_client := make_store_client(url, options)).has_uploads = False
     with suspend_write(monkeypatch, lambda: write_values(-VALUES), "complete_upload", "c/1/0"):

@@ -10,6 +10,7 @@ import zarr
 from reorder.files.object_store import clients, publication, staging
 from reorder.files.object_store.fsspec_clients import S3Client
 from tests.concurrent_writes import append_concurrently, make_dataset
+from tests.integration.stores.s3_requests import intercept_completions
 
 pytestmark = [pytest.mark.long, pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")]
 
@@ -26,7 +27,7 @@ def open_stored(url, options):
     return zarr.open_array(url, path="daily/rain", storage_options=options)
 
 
-async def refuse_request(*args):
+def refuse_request(*args):
     raise PermissionError
 
 
@@ -36,7 +37,7 @@ def abandon_update(target, monkeypatch):
             make_dataset(2, rain=1).chunk().to_zarr(**target, mode="r+", consolidated=False)
 
     with monkeypatch.context() as patch:
-        patch.setattr(S3Client, "complete_upload", refuse_request)
+        intercept_completions(patch, refuse_request)
         patch.setattr(staging.ObjectStagingArea, "close", lambda area: None)
         (thread := threading.Thread(target=write_and_exit)).start()
         thread.join()
@@ -49,6 +50,7 @@ def test_writers_of_the_root_and_of_a_group_exclude_each_other(url, options, tar
 
 
 @pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.usefixtures("completion_path")
 def test_interrupted_plan_precedes_a_write_by_another_url(url, options, targets, monkeypatch, step):
     first_target, second_target = targets[::step]
     abandon_update(first_target, monkeypatch)
@@ -56,6 +58,7 @@ def test_interrupted_plan_precedes_a_write_by_another_url(url, options, targets,
     assert xr.open_zarr(**first_target, consolidated=False).rain.values.tolist() == [2, 2]
 
 
+@pytest.mark.usefixtures("completion_path")
 def test_recovery_keeps_the_write_of_another_tool(url, options, targets, monkeypatch):
     abandon_update(targets[0], monkeypatch)
     open_stored(url, options)[:] = 2
@@ -65,12 +68,16 @@ def test_recovery_keeps_the_write_of_another_tool(url, options, targets, monkeyp
     assert xr.open_zarr(**targets[0], consolidated=False).rain.values.tolist() == [2, 2]
 
 
+@pytest.mark.usefixtures("completion_path")
 def test_error_after_the_commit_keeps_its_note_if_the_cleanup_fails(targets, monkeypatch):
-    async def expire_credentials(*args):
-        monkeypatch.setattr(S3Client, "read_with_version", refuse_request)
+    async def refuse_read(*args):
         raise PermissionError
 
-    monkeypatch.setattr(S3Client, "complete_upload", expire_credentials)
+    def expire_credentials(path):
+        monkeypatch.setattr(S3Client, "read_with_version", refuse_read)
+        raise PermissionError
+
+    intercept_completions(monkeypatch, expire_credentials)
     with pytest.raises(PermissionError, match="may have committed"):
         make_dataset(2, rain=1).chunk().to_zarr(**targets[0], append_dim="time", consolidated=False)
 
