@@ -11,6 +11,7 @@ from reorder.array.core.redistribution import MAX_PEER_COUNT
 from reorder.driver.frontend.session import Session
 from reorder.primitives.planning import ClusterShape
 from reorder.protocol.grid import decode_chunks, get_chunk_counts, split_region
+from tests.capacity_support import VALUES, connect_with_capacity
 
 
 def get_fan_in(source, target):
@@ -58,6 +59,14 @@ def test_one_of_two_steps_stays_on_each_node(monkeypatch, node_count, direction)
         parts = split_region(maps.blocks, middle.get_block_region(block))
         nodes = {maps.placement.get_shard(source) // 8 for source, _ in parts}
         assert nodes == {middle.placement.get_shard(block) // 8}
+
+
+@pytest.mark.parametrize("capacity_ratio", [1.8, 2.2, 3])
+def test_rechunk_omits_an_intermediate_layout_that_does_not_fit(monkeypatch, shared_cluster, capacity_ratio):
+    monkeypatch.setattr("reorder.array.core.redistribution.MAX_FAN_IN", 4)
+    with connect_with_capacity(shared_cluster, capacity_ratio):
+        maps = ro.asarray(VALUES, chunks=(1, -1, -1))
+        np.testing.assert_array_equal(maps.rechunk((-1, 2, 2)), VALUES)
 
 
 def get_version(array):

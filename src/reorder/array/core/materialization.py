@@ -83,6 +83,10 @@ class MaterializationPolicy:
             or session.admission.reclaim_storage(nbytes)
         )
 
+    def can_store_with_temporary(self, nbytes: int) -> bool:
+        """Like can_store, for a result of nbytes and a temporary of the same size, which has no backup."""
+        return self.can_store(nbytes + nbytes // self._session.channel.limits.replica_count)
+
     def should_store_result(self, nbytes: int, operands: Sequence[Expression] = ()) -> bool:
         """Return whether to store the outputs of a kernel, if its consumers could also compute them again.
 

@@ -142,6 +142,8 @@ def redistribute(launch: Launch, expression: Expression, tiles: Grid) -> Stored:
     ):
         return expression
     layout = find_layout(expression)
-    if layout and (middle := _find_middle_blocks(launch, expression, layout.blocks, blocks)):
+    middle = _find_middle_blocks(launch, expression, layout.blocks, blocks) if layout else None
+    # The planner of passes sizes a launch that reads a file, and has stages already.
+    if middle and (launch.stages or get_policy(launch).can_store_with_temporary(get_nbytes(expression))):
         expression = _store_blocks(launch, expression, plan_tile_loop(middle, loop.placement.shard_count))
     return _store_blocks(launch, expression, loop)
