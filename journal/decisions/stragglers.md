@@ -52,6 +52,54 @@ Wrong guesses:
 | A tenth of the speed, by SIGSTOP | 5.1 to 5.8 s | 4.0 to 6.8 | 1.44, 1.46, 1.48 | 0.98 to 1.01 |
 | None, sigma 1 | Never | | | |
 
+## Moving shards only when it pays off
+
+On 467 machines of one core, the policy above made the main job slower: 241 s against 204 s without demotion, one run each. One machine was
+last in nearly every launch, by 4 to 27 s. Its activity log over 88 s, against the median machine's:
+
+| CPU-seconds | Idle | Stolen | Kernel, outside our processes | Node | Transfers | Executor | Disk wait |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| That machine | 0.4 | 19 | 27 | 17 | 15 | 8.7 | 0 |
+| Median | 59 | 5.3 | 9 | 7.7 | 5.3 | 3.2 | 0.3 |
+
+It received no more bytes than the median, but each process needed 2 to 3 times the CPU time, and its one core was saturated. That points to the
+hypervisor. The log has no count of page faults. The probe's limit of 5 was reached only after 80 s, and no longer once the machine was idle.
+So it got its shards back after 15 s, as did two others, and the moves stalled the job for up to 25 s each.
+
+Backups and stealing could not help. In its longest tails the machine ran no task, but waited for its own transfers. And both send 62 MB of inputs and
+results through the same saturated core.
+
+| Option | Outcome |
+| --- | --- |
+| A lower limit for the probe | Not built: healthy processors differ by 2, and a probe shares its core with a task |
+| Stolen time | Not built: another machine had 27 s of it, and was not last in that run |
+| Last in each launch, with the same blocks and bytes | Not enough: tiles that compute or sleep longer look the same |
+| The same, while its cores are saturated, its executors get less than half, and most other hosts are not saturated | Chosen. Longer tasks give the executors the core, and sleeping ones leave it idle |
+
+The leader sums that delay, less a tolerated tenth of the time, and divides it among the nodes in the tail. It demotes once the sum exceeds the estimated stall of the move, 2 s plus
+the stored bytes at 100 MB/s. A node that fails the probe must have caused a delay too. The shards return after 2 idle minutes, or once the missing
+capacity has cost three such stalls: the return, the delay of a relapse, and the next demotion.
+
+The recorded logs, replayed through the monitor with 600 MB per node and without probes, demote that machine after 64 and 54 s of the two runs, and no other.
+The largest sum of another machine is 5 s, against the limit of 8 s. A replay shows the decision, but not the gain.
+
+Sixteen local nodes on 4 loaded cores, one of them at a twentieth of its speed only while it has shards. Steps in 50 s, alternating:
+
+| | Steps | Epochs |
+| --- | --- | --- |
+| Before | 342, 175, 205 | 1, 3, 3 |
+| After | 327, 218, 266 | 1, 1, 1 |
+| After, without a fault | 305 | 0 |
+
+In the first run the node was never seen draining, so it was probably evicted. `unhealthy_host` on four hosts of one core, one run each:
+
+| Kind | Detected after | Before | After; three hosts allow 1.33 |
+| --- | --- | --- | --- |
+| `overloaded`, 3 tiles of 0.4 s per core | 15 s | 1.97 | 1.47 |
+| `overloaded`, 8 tiles of 50 ms per core, while processes of low priority still counted as saturation | Never | 1.66 | |
+| `slow_under_load`, sigma 1 | 7 s | 4.17 | 1.33 |
+| `skewed`; `none` with sigma 1 | Never | | |
+
 ## Stealing over a slow link
 
 An owner grants a subtask only if the bytes of all open grants move before it could start that subtask itself, and keeps at most one running
@@ -71,6 +119,8 @@ used to set for good. Three hosts of 8 executors that share 80 MB/s, with 40 sle
 - **Built-in launches with one block per executor** cannot be split, and by that count take twice as long without one host, as after its loss. So do blocks under 0.1 s.
 - **A hung task that writes** gets no backup and gives no evidence, so `to_zarr` straight from a file still waits for a read that hangs.
 - **Stages with fewer blocks than nodes** give a peer no time to compare with, so each hang costs 5 s: a small shuffle through scratch took 21 s.
+- **The first launch's tail is always paid**, 21 to 31 s on the 467 machines, because one late launch demotes nothing. An overloaded host is also missed if launches take less than two heartbeats.
+- **A new leader** returns the shards, and demotes the node again: two needless moves.
 - A demotion and its end each start an epoch, which empties the cache of rechunks. A demoted node that has children in the retire tree still forwards their commands.
 
 ## Cost on a healthy cluster
