@@ -3,7 +3,8 @@
 ## Problem
 
 On 467 machines of one core, the main job on 188 GB copied 1,104 GB to backups, 5.9 times the data. On 16 machines it copies
-the data once. The arenas had 3.8 times the data. One machine was slow, so launches took 5 to 50 s, of which the median machine needed about 1 s,
+the data once. The arenas had 3.8 times the data.
+One machine was slow, so launches took 5 to 50 s, of which the median machine needed about 1 s,
 except in the rechunk.
 
 The first guess was that every copy was a timed cut, and that most were abandoned. The activity logs show six copies that
@@ -37,7 +38,32 @@ One loaded machine, 4 cores.
 
 A node that was throttled to 4% of its speed did not reproduce the problem, because the cluster removed it during the rechunk.
 
+## The cost of a failure
+
+`job_recovery M2 --shape 240 540 960`, on the same 4 cores. Each kill is divided by the preceding undisturbed run. The load of the machine
+varied by a factor of two, and timeouts ended both series of 16 nodes early, so no kill fell into the last fifth of the job.
+
+| Policy | Nodes | Time of each kill |
+| --- | --- | --- |
+| Before | 16 | 1.26x, 1.14x, 1.35x |
+| After | 16 | 1.19x, 1.15x, 1.22x, 1.38x |
+| After | 8 | 1.19x, 1.32x, 1.48x, 1.26x, 1.46x. A sixth pair ran beside other tests |
+
+The undisturbed job sends the same bytes under both policies: it is too short for a timed cut. So R4 is as before, met in the median only.
+
+`cut_policy --side 4096 --nodes 4` does take timed cuts. Seconds of three rounds with two kills each. Undisturbed times agree within the noise.
+
+| Step of the loop | Before | After |
+| --- | --- | --- |
+| One tile, 300 steps | 3.4, 3.9, 4.4 | 6.0, 3.5, 2.9 |
+| Stencil, 100 steps | 5.2, 5.2, 4.9 | 5.9, 6.0, 4.4 |
+| Shuffle, 80 steps | 4.2, 5.1, 4.2 | 3.9, 5.1, 5.5 |
+
+Medians change by -10%, +13% and +21%, and the ranges overlap. Three rounds cannot exclude a cost of that size.
+
 ## What remains
+
+A cut still begins after 600 intervals of wall time, whatever it protects. The version that it commits stays pinned until the next commit.
 
 Admission counts every version twice, also an uncommitted one. If three versions of a loop's array exceed the capacity, as
 without a disk, each step after the first commit still waits for a cut.
