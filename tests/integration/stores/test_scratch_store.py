@@ -6,10 +6,13 @@ import pytest
 import s3fs
 
 import reorder as ro
+from benchmarks.harness.processes import MemorySampler
 from reorder.driver.frontend.passes import PassPlanner
 from tests.capacity_support import SERIES_CHUNKS, VALUES, connect_with_capacity, open_archive
 from tests.integration.stores.s3_requests import SECRET
 from tests.support import wait_until
+
+MARK_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 
 
 @pytest.fixture
@@ -92,3 +95,20 @@ def test_missing_object_is_raised_at_the_line_of_a_function(series, options, url
     file_system.rm(file_system.find(url))
     with pytest.raises(ro.ScratchError, match=r"cannot be read .*FileNotFoundError"):
         series.map_blocks(lambda tile: tile + 1, dtype=float)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("is_remote", [False, pytest.param(True, marks=MARK_OPEN)])
+def test_node_with_scratch_stays_within_memory_limit(options, url, tmp_path, is_remote):
+    settings = (
+        {"scratch": url, "scratch_options": options} if is_remote else {"scratch": tmp_path / "scratch"}
+    )
+    with (
+        ro.LocalCluster(1, executors_per_node=2, memory_limit=(memory_limit := 256 << 20)) as cluster,
+        connect_with_capacity(cluster, 0.25, **settings),
+        MemorySampler(list(cluster.node_pids)) as sampler,
+    ):
+        open_archive(tmp_path).rechunk(SERIES_CHUNKS).map_blocks(
+            lambda tile: -tile, dtype=float
+        ).sum().compute()
+    assert sampler.peak_bytes <= memory_limit

@@ -12,7 +12,14 @@ from reorder.files import zarr_transaction
 from reorder.files.object_store.event_loop import wait_for
 from reorder.files.object_store.fsspec_clients import S3Client
 from reorder.files.object_store.writers import PART_BYTES
-from tests.integration.stores.s3_requests import SECRET, VALUES, list_uploads, make_store_client, read_objects
+from tests.integration.stores.s3_requests import (
+    SECRET,
+    VALUES,
+    intercept_completions,
+    list_uploads,
+    make_store_client,
+    read_objects,
+)
 
 pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
 
@@ -137,3 +144,13 @@ def test_large_chunk_is_uploaded_in_concurrent_parts(url, options):
     ro.to_zarr(ro.asarray(values, chunks=-1), url, storage_options=options)
     np.testing.assert_array_equal(zarr.open_array(url, storage_options=options)[:], values)
     assert wait_for(make_store_client(url, options).read_version("c/0/0")).endswith("-2")
+
+
+def test_write_with_a_checksum_algorithm_uses_no_multipart_upload(url, options, monkeypatch):
+    """S3 and MinIO would refuse its completion after the commit. moto does not."""
+    zarr.create_array(url, data=VALUES, chunks=(4, 6), storage_options=options)
+    intercept_completions(monkeypatch, (completed_paths := []).append)
+    checksum_options = options | {"s3_additional_kwargs": {"ChecksumAlgorithm": "SHA256"}}
+    ro.to_zarr(ro.asarray(-VALUES, chunks=(4, 6)), url, overwrite=True, storage_options=checksum_options)
+    assert not completed_paths
+    np.testing.assert_array_equal(zarr.open_array(url, mode="r", storage_options=options), -VALUES)

@@ -230,6 +230,11 @@ class S3Client(FsspecClient):
         file_system = type(file_system)(*file_system.storage_args, **options)
         return {"store": FsspecStore(file_system, self.store.read_only, self.store.path)}
 
+    @property
+    def stages_uploads(self) -> bool:
+        """With ChecksumAlgorithm, a completion needs the checksum of each part, which Upload lacks."""
+        return self.has_uploads and "ChecksumAlgorithm" not in self.store.fs.s3_additional_kwargs
+
     def get_service_key(self) -> Hashable:
         """The instance of s3fs keeps the endpoint that it has first resolved."""
         return self.store.fs, self.store.path

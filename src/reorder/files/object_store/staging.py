@@ -110,13 +110,13 @@ class ObjectStagingArea:
         return self._client.get_url(key)
 
     def create_writer(self, prefix: str) -> FileWriter:
-        if self._client.has_uploads:
+        if self._client.stages_uploads:
             return UploadWriter(self._client, f"{self._prefix}/{_MANIFEST_DIRECTORY}", prefix)
         return CopyWriter(self._client, self.staged.path, prefix)
 
     def prepare_tasks(self, replaced: Collection[str], staged_keys: Collection[str]) -> None:
         self._client_keys = staged_keys
-        if self._client.has_uploads and not self.is_empty:
+        if self._client.stages_uploads and not self.is_empty:
             # With versioning, an object that is written after an upload has begun outranks that upload.
             self._initial_versions = self._list_initial_versions(replaced)
 
@@ -137,7 +137,7 @@ class ObjectStagingArea:
         self._parent_keys = ["/".join([*parts[:length], "zarr.json"]) for length in range(len(parts))]
         # The first is among the contents of the root.
         parent_keys = self._parent_keys[1:]
-        if array_path is not None and client.has_uploads:
+        if array_path is not None and client.stages_uploads:
             self._initial_listings[array_path] = PrefetchedListing(client, array_path)
         _, objects, locks, publishing_clients, nodes, parent_documents = wait_for_all(
             self._check_service(),

@@ -89,6 +89,11 @@ class StoreClient:
     def __init__(self, store: Store) -> None:
         self.store = store
 
+    @property
+    def stages_uploads(self) -> bool:
+        """Whether tasks stage chunks as multipart uploads, instead of objects that the plan copies."""
+        return self.has_uploads
+
     def get_url(self, key: str = "") -> str:
         return join_key(f"{type(self.store).__name__.lower()}://{self._get_root()}", key)
 
