@@ -20,7 +20,7 @@ from werkzeug.wrappers import Request, Response
 from reorder.confinement.fork import fork_confined
 from reorder.files.object_store import fsspec_clients, range_groups, s3_transfers
 from reorder.files.object_store.block_store import open_block_store
-from reorder.files.object_store.event_loop import wait_for
+from reorder.files.object_store.event_loop import run_in_threads, wait_for
 from tests.integration.stores.s3_requests import SECRET, make_store_client
 
 DATA = np.random.default_rng(0).bytes(1 << 20)
@@ -152,6 +152,20 @@ def test_creation_whose_response_is_lost_recognizes_its_object(service, url):
     assert store.create_object("key", [DATA])
     assert not store.create_object("key", [DATA[::-1]])
     assert store.read_object("key") == DATA
+
+
+def test_idle_connections_are_limited(service, url, monkeypatch):
+    monkeypatch.setattr(s3_transfers, "_MAX_IDLE_CONNECTIONS", 1)
+    store_client, barrier = make_store_client(url, service.options), threading.Barrier(4)
+    transfers = store_client._get_transfers()
+
+    def wait_for_other_requests(response):
+        barrier.wait()
+        return response
+
+    service.faults += [wait_for_other_requests] * 4
+    run_in_threads(lambda key: store_client.download_object(key, None), "abcd")
+    assert list(map(len, transfers._idle_connections.values())) == [1]
 
 
 def test_forked_process_has_no_connection_of_its_parent(service, url):

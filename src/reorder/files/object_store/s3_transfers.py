@@ -46,6 +46,8 @@ _CRC32_HEADER = "x-amz-checksum-crc32"
 
 _XML_NAMESPACE = "http://s3.amazonaws.com/doc/2006-03-01/"
 _MAX_FILE_SYSTEMS = 8
+_MAX_IDLE_CONNECTIONS = 64
+"""Per file system and host. Those of all file systems must fit in a client's limit of 1,024 descriptors."""
 _TEMPLATE_OPTIONS: dict[str, dict[str, Any]] = {
     "complete_multipart_upload": {"UploadId": "0", "MultipartUpload": {"Parts": []}},
     "get_object": {},
@@ -173,8 +175,10 @@ class S3Transfers:
                 yield response
                 if not response.isclosed() or response.length:
                     raise TransferError
-            self._idle_connections[request.scheme, request.host].append(connection)
-            connection = None
+            with self._lock:
+                if len(idle := self._idle_connections[request.scheme, request.host]) < _MAX_IDLE_CONNECTIONS:
+                    idle.append(connection)
+                    connection = None
         except Exception as error:
             self._resume_time, self._templates = time.monotonic() + PAUSE_SECONDS, {}
             raise TransferError from error
