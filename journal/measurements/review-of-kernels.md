@@ -22,3 +22,6 @@ that each repeat one tile caught one. Digests catch the others at a recomputatio
 | Passed tiles | 24 random chains of 13 functions that keep, overwrite, reshape or return their tiles or views, at three capacities. 18 gave NumPy's values, and 6 raised `ValueError` for a write to a read-only tile |
 | The kept heap | Four executors under a limit of 1 GiB, one run: the sum of their private memory peaks at 199 MiB above its start (49ff846a: 186), and returns to the start when idle |
 | Planning caches, the confinement probe | Read only. The caches are keyed by the identity of expressions that they keep alive |
+
+The test suites of Dask and xarray lost nothing. On Python 3.13 with xarray 2026.12, 6313048f passes 3,898 of 4,237 tests of Dask, 2,516 of 2,540 of
+xarray, and 3,026 of 3,043 of xarray's NumPy tests on chunked copies. The earlier counts were 3,896 of 4,234 and the same two others.
