@@ -1,0 +1,13 @@
+"""A read of chained stencils whose results do not fit buffers more than the nodes can store."""
+
+import pytest
+
+import reorder as ro
+from tests.random_stencil_programs import compare_stencil_program
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=ro.ClusterMemoryError, reason="the buffers of one pass fill a node")
+def test_read_of_four_stencils_and_a_rolling_mean_fits(tmp_path):
+    with ro.LocalCluster(nodes=3, executors_per_node=1, memory_limit="256MiB", disk_limit="4MiB") as cluster:
+        compare_stencil_program(cluster, tmp_path, 2006, has_real_memory=True)
