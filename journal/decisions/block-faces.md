@@ -32,14 +32,14 @@ alternating 49ff846a and 6f1c6c01, which has other changes too:
 | 5 | Not run | 10.1, 9.0, 9.4 | 8.2, 7.3, 6.9 | 1.00 | `MaxSpillExceeded`, three times |
 
 With `--cores 4` on a loaded machine, once, at 9d12f51a: memory 2 took 20.4 and 20.0 s with one decode. At 1.75 the array version did not finish
-in 45 s, and the xarray version took 32.6 s with 5 decodes.
+in 45 s, and the xarray version took 32.6 s with 5 decodes. Both [now decode once](../measurements/review-of-the-cache.md).
 
 ## What stands in the way
 
 - **Temporaries.** At memory 3, 12 to 14 of the 32 cores are busy on average. An executor's private memory peaked at 450 MB in the filters
   and 410 MB in the stencil, and a core has 390 MB including the data. Only about 10 filters ran at once. Their estimate of five tiles is
-  not too high, so admission by measured memory was not built. The stencil's estimate of two tiles is too low.
-- **Below about 1.3 copies** in the cache, which is memory 2 on two small nodes, a replacement is refused or fills a node. At memory 1.5 the
+  not too high, so admission by measured memory was not built. The stencil's estimate has since been [raised to three tiles](../measurements/review-of-the-cache.md).
+- **Below about 1.1 copies** in the cache, which is memory 1.75 on two small nodes, a replacement is refused or fills a node. At memory 1.5 the
   cache holds less than one copy, so the job needs scratch.
 - **Fragments.** A cached rechunk of 16 maps into 1,600, 6,400 and 25,600 tiny blocks took 2.1, 9.9 and 48.5 s on three nodes that
   shared four cores. The client took under a second. The nodes took 0.12 to 0.18 ms per fragment, so 100,000 blocks take minutes. A stencil that replaces
