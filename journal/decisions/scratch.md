@@ -30,7 +30,8 @@ monthly means would read the whole array, and a 3x3 stencil would read it nine t
 
 **A function's result always goes to scratch if not even one copy fits.** The number of its consumers is unknown, and a
 cost model would make the decoding count depend on a guess. The exceptions are results that a fork sees the program drop:
-those inside a chain, and the one in `f(archive).mean()`. They are forwarded.
+those inside a chain, and the one in `f(series).mean()`. They are forwarded if they depend only on stored arrays and scratch.
+See [mispredicted drops](../bugs/mispredicted-drop.md).
 
 **Pages are compressed.** Seconds per GB on tiles of anomalies with 40% land, in pages of 63 KB:
 

@@ -12,8 +12,7 @@ raised `RecomputationError` in every consumer, although its result would have fi
 Such functions are now stored, by the predicate that the cache already used. Each step of a chain of them is therefore written.
 The main job's filter is not among them.
 
-What remains is a known issue: a mispredicted result of a deterministic function still depends on its source. Storing it when the prediction is discarded would
-help only programs that call the runtime again before they change the source. Refusing inputs from files would give up `f(archive).mean()`.
+A mispredicted result of a deterministic function also depended on its source. That is [fixed](../bugs/mispredicted-drop.md).
 
 **A page offset of 2**63 or more in a damaged table** raised a `ScratchError` that did not name the object. It now does.
 

@@ -112,28 +112,29 @@ def test_loop_at_the_end_of_a_cell_writes_only_its_last_result(client, series, t
     np.testing.assert_array_equal(series, -VALUES)
 
 
-def test_result_that_one_reduction_uses_is_not_written(client, tmp_path):
-    mean = open_archive(tmp_path).map_blocks(np.negative, dtype=float).mean()
+def test_result_that_one_reduction_uses_is_not_written(client, series, tmp_path):
+    object_paths = set(tmp_path.glob("scratch/*/*/*"))
+    mean = series.map_blocks(np.negative, dtype=float).mean()
     np.testing.assert_allclose(mean, -VALUES.mean())
-    assert count_saved_passes(client) == 1 and not list(tmp_path.glob("scratch/*/*/*"))
+    assert count_saved_passes(client) == 1 and set(tmp_path.glob("scratch/*/*/*")) == object_paths
     assert_single_decoding(client, tmp_path)
 
 
-def test_result_that_the_program_keeps_is_written(client, tmp_path):
-    negated = open_archive(tmp_path).map_blocks(np.negative, dtype=float)
+def test_result_that_the_program_keeps_is_written(client, series, tmp_path):
+    negated = series.map_blocks(np.negative, dtype=float)
     mean = negated.mean()
     np.testing.assert_allclose(mean, -VALUES.mean())
     np.testing.assert_array_equal(negated, -VALUES)
-    assert len(list_scratch_arrays(tmp_path)) == 1
+    assert len(list_scratch_arrays(tmp_path)) == 2
     assert_single_decoding(client, tmp_path)
 
 
-def test_error_in_a_result_that_one_reduction_uses_is_raised_by_its_function(client, tmp_path):
-    def reject_last_map(tile, block_id):
-        return tile / {0: 1}[block_id[0] // 11]
+def test_error_in_a_result_that_one_reduction_uses_is_raised_by_its_function(client, series):
+    def reject_last_row(tile, block_id):
+        return tile / {0: 1}[block_id[1] // 3]
 
     with pytest.raises(KeyError) as raised:
-        open_archive(tmp_path).map_blocks(reject_last_map, dtype=float).mean()
+        series.map_blocks(reject_last_row, dtype=float).mean()
     assert ro.get_fault(raised.value).operation == "map_blocks"
 
 

@@ -65,12 +65,14 @@ def launch_stage(
 
 def _choose_retention(launch: Launch, kernel: Payload, plan: StagePlan) -> Retention:
     """Values that cannot be stored go to scratch, if there is one."""
-    nbytes = count_output_bytes(plan[2])
-    if not launch.fallible or (should_prefer_scratch(launch, nbytes) and not try_forwarding(launch, kernel)):
+    operands, nbytes = plan[1], count_output_bytes(plan[2])
+    if not launch.fallible or (
+        should_prefer_scratch(launch, nbytes) and not try_forwarding(launch, kernel, operands)
+    ):
         return Retention.VALUES
-    retention = choose_retention(launch, kernel, plan[0], plan[1], nbytes)
+    retention = choose_retention(launch, kernel, plan[0], operands, nbytes)
     if retention is Retention.VALUES and should_forward_spilled_result(launch, nbytes):
-        return Retention.DIGESTS if try_forwarding(launch, kernel) else retention
+        return Retention.DIGESTS if try_forwarding(launch, kernel, operands) else retention
     return retention
 
 

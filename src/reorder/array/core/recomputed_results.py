@@ -96,6 +96,8 @@ def add_digest_stage(
     (digests,) = launch.add_stage(loop, kernel, operands, [spec], **{**stage_options, "per_tile": True})
     stage = launch.stages[-1]
     stage.digested = tuple([Output(make_placeholder(shape, dtype), axes) for shape, dtype, axes in outputs])
+    if not ((manifest := kernel.get_manifest()) and manifest.can_differ_on_rerun):
+        cast(Session, launch.session).forwarder.deterministic_digests.append(stage.outputs[0].version)
     caller = capture_caller_state(launch.module_name, launch.origin.lineno, launch.session)
     encoded_call = encode_call(stage, caller.make_environment(stage, get_working_directory()))
     function = launch.upload(encoded_call, make_single_tile(encoded_call.shape))

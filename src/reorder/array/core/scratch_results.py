@@ -1,13 +1,17 @@
 """Decides which results go to scratch: those that fit neither as a stored array nor as one cached copy."""
 
+from collections.abc import Container, Sequence
 from typing import cast
 
 from reorder.array.core.redistribution import get_policy, plan_blocks
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch
-from reorder.primitives.expressions import Expression, get_nbytes
+from reorder.primitives.expressions import Expression, Source, get_nbytes, iterate_nodes
 from reorder.primitives.payload import Payload
+from reorder.primitives.recomputation import get_digest_version, is_recomputed
+from reorder.primitives.stage import Operand
 from reorder.protocol.grid import Grid
+from reorder.protocol.version import Version
 
 
 def _get_session(launch: Launch) -> Session:
@@ -30,16 +34,28 @@ def should_forward_spilled_result(launch: Launch, nbytes: int) -> bool:
     )
 
 
-def try_forwarding(launch: Launch, kernel: Payload) -> bool:
+def _has_external_dependency(expression: Expression, deterministic_digests: Container[Version]) -> bool:
+    """Return whether expression reads a source outside scratch, or runs a function that may read a file."""
+    return any(
+        (type(node) is Source and not node.scratch_name)
+        or (is_recomputed(node) and get_digest_version(node) not in deterministic_digests)
+        for node in iterate_nodes(expression)
+    )
+
+
+def try_forwarding(launch: Launch, kernel: Payload, operands: Sequence[Operand]) -> bool:
     """Return whether to describe launch with digests, so that it can share a pass with the next functions.
 
     Unless it does, leaving its `with` block raises NotForwardedError. If the drop of its result has been
-    mispredicted, kernel runs again, and must then return the same values.
+    mispredicted, kernel runs again on operands, so neither may depend on data that the program can change.
     """
     session, manifest = _get_session(launch), kernel.get_manifest()
     if session.mode != "precise" or session.runahead is None or launch.properties.has_side_effects:
         return False
     if manifest and (manifest.is_irreproducible or manifest.can_differ_on_rerun):
+        return False
+    digests = session.forwarder.deterministic_digests
+    if any(_has_external_dependency(operand.expression, digests) for operand in operands):
         return False
     session.forwarder.exported_origin = launch.origin
     return True

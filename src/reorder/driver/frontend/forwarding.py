@@ -58,6 +58,7 @@ A younger function that never returns must not hide the error of an older one.
 """
 
 MAX_FAILED_PRODUCERS = 64
+MAX_DETERMINISTIC_DIGESTS = 4 * MAX_PRODUCERS
 
 _decode_plan = make_decoder(LaunchPlan)
 
@@ -120,6 +121,8 @@ class Forwarder:
         """In the fork that looks for the siblings of a reduction."""
         self.exported_origin: Origin | None = None
         """Of a producer whose values belong in scratch or on disks, unless only later producers read them."""
+        self.deterministic_digests: deque[Version] = deque(maxlen=MAX_DETERMINISTIC_DIGESTS)
+        """Of recent producers that use no file, clock or random numbers. Any other one is assumed to."""
         self.forwarded_count = 0
 
     @property
