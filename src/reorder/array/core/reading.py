@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.parallel_operands import add_shifted_stage, store_file_operands
+from reorder.array.core.point_reads import store_file_points
 from reorder.array.core.views import Shape, select_region_expression
 from reorder.driver.frontend.session import Session
 from reorder.primitives.buffers import choose_read_tiles, iterate_slabs
@@ -115,7 +116,7 @@ def _read_together(session: Session, items: Sequence[tuple[Expression, Grid]]) -
 
 def _read_in_tasks(session: Session, expression: Expression, tiles: Grid) -> NDArray[Any]:
     with session.begin_launch("read") as launch:
-        expression = store_file_operands(launch, expression, tiles)
+        expression = store_file_operands(launch, store_file_points(launch, expression), tiles)
         register = launch.create_register(launch.evaluate(expression, tiles), tiles)
     return session.read(register.get_value().expression)
 

@@ -25,6 +25,12 @@ from reorder.array.core.lowering import (
     pack_cached,
 )
 from reorder.array.core.materialization import MaterializationPolicy
+from reorder.array.core.point_reads import (
+    find_cell_indices,
+    find_distinct_columns,
+    pack_points,
+    store_sparse_points,
+)
 from reorder.array.core.redistribution import get_policy
 from reorder.array.core.views import (
     Shape,
@@ -38,8 +44,8 @@ from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.expressions import (
     Expression,
     Gather,
+    Source,
     get_nbytes,
-    get_read_grid,
     get_versions,
     has_source,
     is_rechunk,
@@ -317,6 +323,13 @@ def _select_points(
     shape = replace_axes(array.shape, point_count)
     if 0 not in shape and any(is_recomputed(node) or is_rechunk(node) for node in iterate_nodes(source)):
         return _select_recomputed_points(launch, source, axes, points)
+    # An expression would keep the whole array in scratch.
+    if (
+        0 not in shape
+        and _reads_only_scratch(source)
+        and (selection := store_sparse_points(launch, source, axes, points))
+    ):
+        return selection
     if 0 in shape or array.dtype.hasobject or has_source(source) or not is_split(array, axes):
         return gather_expression_points(source, tuple(axes), points)
     if not get_policy(launch).can_store(2 * prod(shape) * array.itemsize):
@@ -325,7 +338,7 @@ def _select_points(
     layout = find_layout(source)
     grid: Grid = layout.blocks if layout else array.tiles
     cells = tuple(grid[axis] for axis in axes)
-    cell_indices = _find_cell_indices(cells, points)
+    cell_indices = find_cell_indices(cells, points)
 
     point_tiles = fit_tiles([point_count], get_tile_elements(array.tiles[axis] for axis in axes))
     receivers = launch.plan_loop(replace_axes(array.tiles, point_tiles[0]), ())
@@ -335,7 +348,7 @@ def _select_points(
     keys = np.vstack(
         [cell_indices, np.searchsorted(receiver_bounds, np.arange(point_count), "right"), points]
     )
-    distinct, inverse = _find_distinct_columns(keys)
+    distinct, inverse = find_distinct_columns(keys)
 
     packed = Gather(
         source, replace_axes(array.shape, len(distinct)), tuple(axes), points[:, distinct].tobytes(), cells
@@ -352,40 +365,20 @@ def _select_points(
     return take_expression(stored, point_axis, inverse)
 
 
-def _find_cell_indices(cells: Grid, points: NDArray[np.int64]) -> Any:
-    positions = [
-        np.searchsorted(get_bounds(chunks), row, "right") - 1
-        for chunks, row in zip(cells, points, strict=True)
-    ]
-    return np.ravel_multi_index(positions, get_chunk_counts(cells))
-
-
-def _find_distinct_columns(keys: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
-    """Return the index of each distinct column in sorted order, and the rank of every column among those."""
-    order = np.lexsort(keys[::-1])
-    is_distinct = np.concatenate([[True], np.diff(keys[:, order]).any(axis=0)])
-    distinct = order[is_distinct]
-    inverse = np.empty(len(order), np.int64)
-    inverse[order] = np.cumsum(is_distinct) - 1
-    return distinct, inverse
+def _reads_only_scratch(expression: Expression) -> bool:
+    sources = [node for node in iterate_nodes(expression) if type(node) is Source]
+    return bool(sources) and all(source.scratch_name for source in sources)
 
 
 def _select_recomputed_points(
     launch: Launch, source: Expression, axes: Sequence[int], points: NDArray[np.int64]
 ) -> Expression:
     """Store the distinct points tile by tile, so that the user's function runs once for each tile."""
-    grid = get_read_grid(source)
-    cell_indices = _find_cell_indices(tuple(grid[axis] for axis in axes), points)
-    distinct, inverse = _find_distinct_columns(np.vstack([cell_indices, points]))
-    packed = gather_expression_points(source, tuple(axes), points[:, distinct])
+    packed, tiles, ranks = pack_points(source, axes, points)
     if get_policy(launch).should_store_result(get_nbytes(packed)):
-        tiles = [chunks for axis, chunks in enumerate(grid) if axis not in axes]
-        tiles.insert(
-            axes[0], encode_chunks(np.unique(cell_indices[distinct], return_counts=True)[1].tolist())
-        )
-        loop = plan_tile_loop(tuple(tiles), launch.session.cluster_shape.shard_count)
+        loop = plan_tile_loop(tiles, launch.session.cluster_shape.shard_count)
         maps = make_identity_axes(len(tiles))
         (packed,) = launch.add_stage(
             loop, None, [Operand(packed, maps)], [OutputSpec(packed.shape, packed.dtype, maps)]
         )
-    return take_expression(packed, axes[0], inverse)
+    return take_expression(packed, axes[0], ranks)
