@@ -89,6 +89,26 @@ and wrote 1.07. Faces are the 0.07.
 archive at most twice. With `steps`, `cumsum` decodes it 3.0 times (5.4 before the inputs of streaming tasks were spilled), because its
 consumer starts inside segments, and `rolling` was refused with or without scratch. See [the review](review-of-scratch.md).
 
+## Selections of points
+
+On 16 machines, with 50 GB in 1,860 tiles and scratch on S3, gathering the station series took about 40 s of 232 s, in 18 tasks.
+`x[:, rows, columns]` was an expression, and its read was tiled in the order of the index, so each task read most tiles. It also kept `x` in scratch.
+
+The distinct points are now sorted by chunk, stored by one stage on all executors, and then repeated and permuted. From scratch this happens at the line of the
+selection, which frees `x`. From a file it happens when the whole selection is gathered: xarray programs often narrow a selection later, so its line must read nothing.
+
+The job's 10,000 stations, from float32 of shape (1500, 240, 480), 0.69 GB. Four executors on three cores of a loaded machine, local files, the second of two runs.
+Each figure covers the selection and `np.asarray`. Reads are the bytes of the nodes' read calls.
+
+| Source | Read before | After | CPU-s before | After | Seconds before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| Scratch, 200 tiles of whole series | 1,319 MiB | 660 MiB | 1.3 | 0.6 | 0.82 | 0.60 |
+| Zarr, the same chunks, Zstandard | 6,505 MiB | 594 MiB | 14.6 | 2.0 | 6.9 | 1.5 |
+| Zarr, chunks of 20 maps | 660 MiB | 659 MiB | 0.3 | 0.4 | 0.26 | 0.26 |
+
+The run on 16 machines has not been repeated. In the job's step times, this read has moved from after the job into the step `stations`.
+A selection from a file is still read in the order of its index if a slice, a reduction or a writer consumes it.
+
 ## Planning for 30 TB
 
 7.2 million maps into 519,000 tiles, for 4,096 executors. Nothing ran. The rechunk has three levels and 134 stages in
