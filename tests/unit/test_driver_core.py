@@ -201,6 +201,7 @@ def test_dead_version_is_freed_at_once_and_never_copied(script):
         (0.25, 20, 1, False),
         (0.125, 20, 0.5, False),
         (0.25, 3, 1, True),
+        (1, 1.5, 1, True),
     ],
 )
 def test_dead_committed_version_forces_a_cut_only_if_that_frees_scarce_storage(

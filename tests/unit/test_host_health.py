@@ -149,6 +149,20 @@ def test_slow_node_loses_its_shards_once_and_gets_them_back_when_it_recovers(nod
     assert (seconds < 15, node_ids) == (True, [])
 
 
+def test_slow_node_of_a_large_cluster_loses_its_shards_once_and_gets_them_back_when_idle():
+    cluster = ModelCluster(200, 200)
+    slow_down(cluster.nodes[1])
+    ((seconds, node_ids),) = cluster.run_for(100)
+    assert (seconds < 5, node_ids) == (True, ["node-1"])
+    for node in cluster.nodes:
+        node.utilization = 0
+    cluster.nodes[1].slowdown = 4
+    assert cluster.run_for(IDLE_SECONDS + 10) == []
+    cluster.nodes[1].slowdown = 2
+    ((seconds, node_ids),) = cluster.run_for(50)
+    assert (seconds < 15, node_ids) == (True, [])
+
+
 def test_busy_node_with_a_slower_processor_keeps_its_shards():
     cluster = ModelCluster()
     slow_down(cluster.nodes[0], 4)
@@ -170,6 +184,16 @@ def test_loaded_machine_with_uneven_tasks_demotes_nothing():
 
     cluster, random = ModelCluster(), Random(0)
     assert cluster.run_for(3600, draw_load) == []
+
+
+def test_failing_node_of_a_partly_used_cluster_returns_when_that_is_profitable():
+    """It is a fifth of the holders, which are 30% busy, so three epochs of 2 s are lost in 100 s."""
+    cluster = ModelCluster()
+    cluster.nodes[2].failure_share = 0.9
+    changes = cluster.run_for(500)
+    assert [node_ids for _, node_ids in changes] == [["node-2"], []] * 3 + [["node-2"]]
+    durations = [end[0] - start[0] for start, end in zip(changes[::2], changes[1::2], strict=False)]
+    assert durations == pytest.approx([100, 100, 16 * MIN_DEMOTION_SECONDS], abs=1)
 
 
 def test_each_demotion_of_a_failing_node_is_longer():
