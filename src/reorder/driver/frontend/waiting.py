@@ -9,7 +9,7 @@ from reorder.driver.channel import WAIT_SLICE_SECONDS
 from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.driver.entry import Entry, EntryState
 from reorder.driver.frontend.error_delivery import ErrorDelivery
-from reorder.driver.frontend.faults import FaultHistory
+from reorder.driver.frontend.faults import FaultHistory, get_attached_fault
 from reorder.driver.frontend.lost_blocks import explain_loss
 from reorder.driver.frontend.rollback import roll_back
 from reorder.driver.frontend.submission import LaunchQueue
@@ -142,7 +142,8 @@ class Waiter:
             self.delivery.untrack_error(error)
         except (ClusterError, KeyboardInterrupt) as error:
             channel.withdraw_cancellation()
-            failure = channel.inspect_core(lambda core: core.failure)
+            # A rollback leaves no launch to cancel, and an interrupt of another wait would replace its error.
+            failure = None if get_attached_fault(error) else channel.inspect_core(lambda core: core.failure)
             if failure is None or not isinstance(failure.cause, LaunchCancelledError):
                 if not isinstance(error.__cause__, LaunchCancelledError):  # Set by an interrupted roll_back.
                     error.add_note("cancel() has cancelled no launch.")
