@@ -5,6 +5,7 @@ import pytest
 
 from reorder.node.scheduling.actions import PeerMessage, Tick
 from reorder.node.scheduling.backups import UNCOMPARED_SECONDS
+from reorder.node.transfer.unnamed_buffers import BufferExchange
 from reorder.protocol.messages import FaultKind
 from reorder.protocol.stealing import BackupCancel, BackupOffer
 from tests.unit.scripted_node import ScriptedNode, calls, make_dispatch
@@ -67,6 +68,18 @@ def test_backup_wins_and_the_late_original_changes_nothing(nodes):
     primary.finish_task()
     assert calls == [7, 4]
     assert (primary.read_block(output), [item.text for item in primary.tree.outputs]) == ([8], ["7 "])
+
+
+def test_original_that_finishes_before_the_next_advance_is_not_stopped(nodes, monkeypatch):
+    output, primary = start_launch(nodes, (4, 7, 7)), nodes["a"]
+    start_backup(nodes).finish_task()
+    pending_transfers = []
+    with monkeypatch.context() as patch:
+        patch.setattr(BufferExchange, "fill_buffers", lambda *arguments: pending_transfers.append(arguments))
+        deliver_messages(nodes)
+    BufferExchange.fill_buffers(*pending_transfers.pop())
+    primary.finish_task()
+    assert (primary.read_block(output), primary.stopped) == ([8], set())
 
 
 def test_original_wins_and_cancels_the_backup(nodes):

@@ -177,7 +177,7 @@ class Scheduler:
     def handle_event(self, event: Event) -> list[Action]:
         match event:
             case TaskFinished():
-                self._finish_attempt(self.issue.vacate_slot(event.slot), event.result, event.now)
+                self._finish_attempt(self._vacate_slot(event.slot), event.result, event.now)
             case InputResolved():
                 self._handle_input(cast(Task, event.consumer), event)
             case Dispatch():
@@ -212,7 +212,7 @@ class Scheduler:
             case PeerMessage():
                 self._handle_peer_message(*event)
             case ExecutorExited():
-                self._handle_exit(self.issue.vacate_slot(event.slot), event)
+                self._handle_exit(self._vacate_slot(event.slot), event)
             case Tick():
                 self._admitted_release_count = 0
                 self._handle_tick(event)
@@ -460,6 +460,12 @@ class Scheduler:
             self._table.actions.append(RequestKeys(slot))
 
     # The end of an attempt
+
+    def _vacate_slot(self, slot: int) -> Task:
+        """Discard any StopTask for slot that a transfer callback has queued since the last event."""
+        if actions := self._table.actions:
+            actions[:] = [item for item in actions if type(item) is not StopTask or item.slot != slot]
+        return self.issue.vacate_slot(slot)
 
     def _finish_attempt(self, task: Task, result: TaskResult, now: float) -> None:
         self.finished_count += 1
