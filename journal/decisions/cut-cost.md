@@ -67,3 +67,28 @@ A cut still begins after 600 intervals of wall time, whatever it protects. The v
 
 Admission counts every version twice, also an uncommitted one. If three versions of a loop's array exceed the capacity, as
 without a disk, each step after the first commit still waits for a cut.
+
+## Independent review
+
+Local clusters of three hosts with one executor each, on 4 loaded cores. One run each, unless several figures are given. "Before" is the same source without this change.
+
+A client looped over 48 MiB and was killed. The age is from the return of the recovered step to that of the last one. Every recovered array was uniform, so of one step.
+
+| Loop | `commit_interval` | Age | Before |
+| --- | --- | --- | --- |
+| `map_blocks` over 48 KiB instead | 0.5 | 0.4 s | |
+| `map_blocks`, 20 ms per tile | 0.5 | 0.4 s | |
+| The same, then idle for 2 s | 0.5 | The last step | |
+| The same after a durable sync, and the cluster restarts | 0.5 | 4.2 s: step 383 of 440 | |
+| `map_blocks`, 20 ms per tile | 0 | 2 to 3 steps | 2 to 3 steps |
+| `x += 1` and a read | 0.5 | 8.2 s, 4.2 s | 1.2 s |
+| The same | 0.01, so at most 6 s | 2.9 s | |
+
+All are within the limit of 600 intervals. The default limit of 300 s was not reached. Release 0.4 also promised a commit whenever one would free
+much memory, so the changelog has an upgrade step.
+
+Automatic checkpoints with an interval of 3 s came every 3.0 to 3.5 s in a loop that published every tenth step. A name that was published once was written 3.8 s into the loop.
+
+Loops of 12 steps ran on arrays of 20%, 30%, 36% and 47% of the capacity, with a disk of 1 MiB and one as large as the memory: `map_blocks` in both modes,
+`x + 1`, `x += 1` and alternating rechunks. None hung, and 39 of 40 gave the right values. The rechunk of 47% with the disk of 1 MiB raises `ClusterMemoryError` from a
+full node. It does so without this change too, and 44% passes under both policies, in two runs each.

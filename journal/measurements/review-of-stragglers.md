@@ -32,3 +32,15 @@ Bounded stealing was exercised only as part of these runs, not over a slow link.
 
 The new policy changed three cases of `test_host_health.py`. A recovered node of 200 no longer gets its shards back under load, so a test of the return in an idle cluster of 100
 replaces that case. The growth of demotions is checked on three busy nodes, where a return pays off within the minimum time. The node with stuck executors stays so for 120 s instead of 100, for the same reason.
+
+## Effects during a demotion
+
+A second review reproduced the remaining repetition in the simulator: three hosts, one 20 times slower, and a launch with effects after a loop without them.
+Of 16 delays from 1 to 4.75 s, one ran all 12 tiles twice, also those of the healthy hosts. The other 15 ran each once.
+
+That demotion was for hung tasks, which a slow host's tasks also count as. The pause of 5 s does not apply to that cause, and cannot simply be
+extended to it, because a host that kills tasks with effects must still lose its shards.
+
+P10 lets a join or a drain repeat unfinished work, and the guide lets a move of shards repeat effects. But the guide of release 0.4 named only a crash, and
+no operator requests a demotion. So the changelog has an upgrade step, and the case has a strict xfail. A sound repair needs a new exchange: before the epoch, the
+client confirms that no launch with effects runs, and starts none.
