@@ -104,9 +104,11 @@ Each figure covers the selection and `np.asarray`. Reads are the bytes of the no
 | --- | --- | --- | --- | --- | --- | --- |
 | Scratch, 200 tiles of whole series | 1,319 MiB | 660 MiB | 1.3 | 0.6 | 0.82 | 0.60 |
 | Zarr, the same chunks, Zstandard | 6,505 MiB | 594 MiB | 14.6 | 2.0 | 6.9 | 1.5 |
+| A rolling mean of 3 by 3 over that scratch, as in the xarray version | 2,258 MiB | 1,194 MiB | 6.9 | 3.1 | 3.5 | 1.2 |
+| The same over that Zarr array | 7,556 MiB | 1,125 MiB | 22.8 | 5.6 | 8.4 | 2.5 |
 | Zarr, chunks of 20 maps | 660 MiB | 659 MiB | 0.3 | 0.4 | 0.26 | 0.26 |
 
-The run on 16 machines has not been repeated. In the job's step times, this read has moved from after the job into the step `stations`.
+The rolling mean also reads its halos. The run on 16 machines has not been repeated. In the job's step times, this read has moved from after the job into the step `stations`.
 A selection from a file is still read in the order of its index if a slice, a reduction or a writer consumes it.
 
 ## Planning for 30 TB

@@ -8,7 +8,7 @@ import zarr
 import reorder as ro
 from reorder.array.core import point_reads
 from reorder.errors import CorruptSourceError
-from tests.capacity_support import SERIES_CHUNKS, VALUES, open_archive
+from tests.capacity_support import SERIES_CHUNKS, VALUES, connect_with_capacity, open_archive
 from tests.scratch_support import connect_with_scratch, list_scratch_arrays
 from tests.support import wait_until
 
@@ -52,6 +52,29 @@ def test_points_do_not_keep_their_array_in_scratch(scratch_client, tmp_path):
     np.testing.assert_array_equal(stations, expected)
     stations[:, 0] = expected[:, 0] = -1  # Other indices select the same stored point.
     np.testing.assert_array_equal(stations, expected)
+
+
+def compute_rolling_mean(values):
+    array = xr.DataArray(values, dims=("time", "row", "column"))
+    return array.rolling(row=3, column=3, center=True, min_periods=1).mean().data
+
+
+def test_points_of_a_stencil_do_not_keep_its_input_in_scratch(scratch_client, tmp_path):
+    series = open_archive(tmp_path).rechunk(SERIES_CHUNKS)
+    stations = compute_rolling_mean(series)[:, ROWS, COLUMNS]
+    del series
+    scratch_client.sync()
+    wait_until(lambda: not list_scratch_arrays(tmp_path))
+    np.testing.assert_allclose(stations, compute_rolling_mean(VALUES)[:, ROWS, COLUMNS], atol=1e-12)
+
+
+@pytest.mark.usefixtures("packing_of_small_chunks")
+@pytest.mark.parametrize("function", [compute_rolling_mean, lambda x: x.cumsum(0), lambda x: x.cumsum(2)])
+def test_points_of_a_kernel_over_a_file_equal_numpy(shared_cluster, tmp_path, function):
+    with connect_with_capacity(shared_cluster, 0.9):
+        result, expected = function(open_archive(tmp_path, (10, 4, 5))), function(VALUES)
+        for key in KEYS:
+            np.testing.assert_allclose(result[key], expected[key], atol=1e-12)
 
 
 def test_index_error_from_scratch_is_raised_at_its_line(scratch_client, tmp_path):

@@ -23,9 +23,10 @@ from reorder.primitives.expressions import (
     get_read_grid,
     has_source,
     is_formula,
+    is_rechunk,
     iterate_nodes,
 )
-from reorder.primitives.expressions.traversal import is_kernel
+from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.tiling import get_tile_elements
 from reorder.protocol.grid import Grid, encode_chunks, get_bounds, get_chunk_counts
 
@@ -78,7 +79,9 @@ def store_sparse_points(
     Return None if the points are a large part of source or of the free storage, or if their chunks have
     fewer than min_elements.
     """
-    if source.dtype.hasobject or any(map(is_kernel, iterate_nodes(source))):
+    if source.dtype.hasobject or any(
+        is_recomputed(node) or is_rechunk(node) for node in iterate_nodes(source)
+    ):
         return None
     packed = pack_points(source, axes, points)
     chunk_count = prod(get_chunk_counts(packed.tiles))
