@@ -167,6 +167,12 @@ class View(Struct, tag=True, array_like=True):
     def get_block_primary(self, version: Version, block: int) -> Member:
         return self.members[self.get_block_shard(version, block).holders[0]]
 
+    def get_retry_sources(self, version: Version, block: int) -> list[Member]:
+        """Return the members to ask after a failed read. A former holder's uncommitted block may be stale."""
+        shard = self.get_block_shard(version, block)
+        former_holders = shard.former_holders if version.id in self.catalog.versions else ()
+        return [self.members[index] for index in (*shard.holders, *former_holders)]
+
     def get_fallback_sources(self, version: Version, block: int, previous: Member) -> list[Member]:
         """Return the holders and former holders after previous. A block is lost only if all lack it."""
         shard = self.get_block_shard(version, block)

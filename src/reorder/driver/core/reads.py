@@ -80,9 +80,8 @@ class _PartTransfer:
         self.read: BulkRead | None = None
 
     def set_first_owner(self, owner: Member) -> None:
-        holders = self.view.get_block_shard(self.version, self.key[1]).holders
         self.first_owner = owner
-        self.retries = RetrySources(owner, [self.view.members[index] for index in holders])
+        self.retries = RetrySources(owner, self.view.get_retry_sources(self.version, self.key[1]))
 
     def get_memory(self) -> memoryview:
         return self.request.missing_parts[self.key][1].reshape(-1).view(np.uint8).data

@@ -329,8 +329,8 @@ class BlockFetcher:
         """After the last attempt, the consumers wait for the end of the epoch."""
         context, view = self._context, self._context.view
         if transfer.retries is None:
-            holders = view.get_block_shard(transfer.version, transfer.key[1]).holders
-            others = [view.members[index] for index in holders if index != context.index]
+            sources = view.get_retry_sources(transfer.version, transfer.key[1])
+            others = [source for source in sources if source is not context.member]
             transfer.retries = RetrySources(transfer.first_owner, others)
         if (owner := transfer.retries.take_source(error)) is None:
             context.report_suspect(transfer.first_owner.address)
