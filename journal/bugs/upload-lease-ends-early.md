@@ -9,3 +9,7 @@ so could not see it.
 
 The dispatcher now holds the arrays until the watermark has passed their launch. The simulator asserts that the array is alive at each read
 that is not cancelled, which 2 of 200 seeds violated before.
+
+That was incomplete, because the watermark forgets a squashed launch at once. A later launch on other nodes could move it past an upload whose
+reader had not received the squash, and without a later launch the array stayed in the client. A squash of a leased upload is now followed by a
+barrier that stops no task, and the array is held until every node has confirmed it.

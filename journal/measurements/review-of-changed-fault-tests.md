@@ -28,6 +28,25 @@ The three earlier simulation files were also run against 49ff846a: 149 cases pas
 | `ClusterMemoryError`, or an error without a fault or a rollback | On a full disk the commit stays in memory, and the sync raises |
 | `NameError`, counts of bindings or cuts, or an expected refusal | They tested the removed mechanism |
 
+## Verdicts on the changes after 49ff846a
+
+Each removed or changed line up to 80823cfc was read. Files that only gained tests, faults or scenarios are omitted.
+
+| File in `tests/` | Verdict |
+| --- | --- |
+| `simulation/test_regression_seeds.py` | As strict. The run with `REPLAY_STEP_SECONDS = inf` keeps the assertion, and the default run is additional. With the checker's fix removed, seed 1152 fails as it first did under `inf`, and seed 1516 under both schedules |
+| `simulation/bulk.py` | Stricter: it asserts that an upload is alive at each read. It did not find [two remaining defects](../bugs/upload-lease-ends-early.md), which `unit/test_upload_leases.py` now covers. The leak check includes uploads |
+| `simulation/test_system.py` | As strict. Only the new scenario `stragglers` needs no recovery, and it must win 20 backups instead |
+| `simulation/processes.py`, `block_stores.py`, `membership_adapter.py`, `node_adapter.py`, `node_bugs.py`, `scenarios.py` | As strict. The defaults keep the earlier task durations, and the leak check includes stragglers |
+| `unit/test_driver_core.py` | Justified by the [cost of a cut](../decisions/cut-cost.md): the inverted case is the new rule. Added: an equal-size replacement that fits in memory still forces a cut if the next step would not fit |
+| `unit/test_host_health.py` | The three cases fail under the [return policy](../decisions/stragglers.md) by design, but their replacements lost coverage. Restored: the demotion within 5 s among 200 nodes with its hysteresis, and repeated demotions on six partly used nodes. The stuck node's 120 s is justified, because a return pays off after 100 s |
+| `faults/test_killed_executors.py` | A lighter workload: each test has its own cluster. Justified, because a demoted host would get no task to kill. The assertions are unchanged, the earlier file passed its 11 cases in one run, and `test_unhealthy_hosts.py` covers repeated kills on one cluster |
+| `integration/stores/test_interrupted_publications.py`, `test_late_requests.py`, `test_other_writers.py` | Stricter: the same faults and assertions, for completions in the event loop and in threads. A request that fails in a thread is repeated in the event loop, where the same fault is injected |
+| `known_issues/test_killed_transfers.py`, `test_restored_arrays.py`, deleted | Fixed. Their tests moved to `faults/test_unhealthy_hosts.py` and `integration/test_restored_arrays.py` with the same assertions |
+| `known_issues/test_unscaled_clusters.py`, deleted | Fixed. `test_dashboard_and_setups_are_available_before_scale` replaces it |
+| `known_issues/test_checkpoint_delay.py` | As strict. The fixed case moved to `integration/` with its deadline of 2 s, and the remaining limit is the expected failure |
+| `known_issues/test_nested_scans.py` | Stricter: one of the two tests must now pass |
+
 ## Fixes that had no review
 
 Each ran on a `LocalCluster`, and was compared with NumPy.

@@ -116,4 +116,6 @@ def get_retained_state(core):
         "load": core.window._dispatched_load != Load() and core.window._dispatched_load,
         "entries": core.window.get_entries(),
         "bytes": core.tables.stored_bytes,
+        "uploads": len(core.window.dispatcher._offered_arrays),
+        "squashed uploads": len(core.window.dispatcher._squashed_arrays),
     }

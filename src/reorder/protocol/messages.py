@@ -248,6 +248,8 @@ class StopEffects(Command):
     """Stop the squashed tasks with effects and those of earlier epochs, and report once they have ended."""
 
     sequence: SequenceNumber
+    stops_tasks: bool = True
+    """If False, they run on. The report then only confirms that the earlier commands have arrived."""
 
 
 class Replicate(Command):

@@ -7,7 +7,7 @@ from reorder.driver.core.uploads import iterate_uploads
 from reorder.driver.entry import Entry, EntryState
 from reorder.primitives.pins import pin_registry
 from reorder.primitives.stage import encode_with_digests
-from reorder.protocol.bulk import DriverBulkNetwork
+from reorder.protocol.bulk import DriverBulkNetwork, LeasedRegion
 from reorder.protocol.cluster import View
 from reorder.protocol.identifiers import SequenceNumber, VersionId
 from reorder.protocol.messages import (
@@ -54,6 +54,8 @@ class Dispatcher:
         self._bulk = bulk
         self._offered_arrays: deque[tuple[SequenceNumber, list[object]]] = deque()
         """A lease ends with its array, and a node may read that of a squashed or adopted entry."""
+        self._squashed_arrays: deque[tuple[SequenceNumber, list[object]]] = deque()
+        """By the barrier that follows their Squash. The launch watermark ignores squashed launches."""
         self._fan_out = fan_out
         self.last_sequence = SequenceNumber(0)
         self._defined_digests: set[bytes] = set()
@@ -118,14 +120,19 @@ class Dispatcher:
         )
         self.tree.launches.finish_command(entry.sequence)
         if entry.uploads:
-            self._offered_arrays.append((entry.sequence, list(entry.uploads.values())))
+            has_lease = False
             for address, upload in iterate_uploads(entry, self.view, self._bulk):
+                has_lease |= isinstance(upload.source, LeasedRegion)
                 self.network.send(address, upload)
+            if has_lease:
+                self._offered_arrays.append((entry.sequence, list(entry.uploads.values())))
 
     def release_uploads(self) -> None:
         """End the leases of the launches that every node has closed."""
         while self._offered_arrays and self._offered_arrays[0][0] <= self.tree.launches.value:
             self._offered_arrays.popleft()
+        while self._squashed_arrays and self._squashed_arrays[0][0] <= self.tree.barriers.value:
+            self._squashed_arrays.popleft()
 
     def _define_payloads(self, payloads: dict[bytes, bytes]) -> None:
         replace = self._defined_bytes > self._max_payload_bytes
@@ -141,11 +148,19 @@ class Dispatcher:
 
     def squash_after(self, key: TaskKey, first_discarded_sequence: int = 0) -> None:
         self.tree.forward_command(Squash(self.view.epoch, None, self._fan_out, key, first_discarded_sequence))
+        arrays: list[object] = []
+        while self._offered_arrays and (self._offered_arrays[-1][0], 0, 0) > key:
+            arrays += self._offered_arrays.pop()[1]
+        if arrays:
+            self._squashed_arrays.append((self._send_barrier(stops_tasks=False), arrays))
 
     def stop_effects(self) -> SequenceNumber:
         """Return the sequence number that the barrier watermark reaches when the stale tasks have ended."""
+        return self._send_barrier(stops_tasks=True)
+
+    def _send_barrier(self, stops_tasks: bool) -> SequenceNumber:
         sequence = self._allocate_sequence()
-        self.tree.forward_command(StopEffects(self.view.epoch, None, self._fan_out, sequence))
+        self.tree.forward_command(StopEffects(self.view.epoch, None, self._fan_out, sequence, stops_tasks))
         self.tree.barriers.finish_command(sequence)
         return sequence
 

@@ -201,7 +201,7 @@ class Scheduler:
             case StopEffects():
                 self._barrier_sequences.append(event.sequence)
                 for task in self.issue.get_stale_effect_tasks():
-                    if task.state is DETACHED:
+                    if event.stops_tasks and task.state is DETACHED:
                         task.set_state(STOPPING)
             case DefinePayloads():
                 if event.replace:
