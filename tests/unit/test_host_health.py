@@ -28,7 +28,7 @@ class ModelNode:
         if self.member.node_id not in monitor.demoted_ids:
             metrics.oldest_sequence = self.oldest_sequence
             metrics.running_count = int(self.oldest_sequence > 0)
-            metrics.block_count += self.block_rate
+            metrics.finished_block_tasks += self.block_rate
             metrics.received_bytes += self.byte_rate
             seconds = 2 * HEARTBEAT_INTERVAL * self.utilization
             metrics.task_seconds += seconds

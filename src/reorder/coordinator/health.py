@@ -133,7 +133,9 @@ class _NodeHealth:
 
     def record_metrics(self, metrics: HealthMetrics, now: float) -> None:
         previous, decay = self.metrics, exp((self._heartbeat_time - now) / WORK_HISTORY_SECONDS)
-        self.recent_block_count = decay * self.recent_block_count + metrics.block_count - previous.block_count
+        self.recent_block_count = (
+            decay * self.recent_block_count + metrics.finished_block_tasks - previous.finished_block_tasks
+        )
         self.recent_bytes = decay * self.recent_bytes + metrics.received_bytes - previous.received_bytes
         if metrics != previous:  # A node may send one sample twice.
             self.is_launch_unchanged = 0 != metrics.oldest_sequence == previous.oldest_sequence

@@ -281,7 +281,8 @@ class NodeMachine:
         running_seconds = sum(now - attempt.start_time for attempt in attempts)
         self.health.task_seconds = self._finished_task_seconds + running_seconds
         self.health.stuck_executors = sum(attempt.is_exit_overdue for attempt in attempts)
-        self.health.running_count, self.health.block_count = len(attempts), self._scheduler.finished_count
+        self.health.running_count = len(attempts)
+        self.health.finished_block_tasks = self._scheduler.finished_count
         self.health.oldest_sequence = self._scheduler.get_oldest_sequence() if self._epoch else 0
         self.health.effect_count += any(
             task.has_user_effects for task in self._scheduler.issue.running.values()
@@ -292,7 +293,6 @@ class NodeMachine:
     def get_metrics(self) -> dict[str, float]:
         return {
             "running_tasks": len(self._scheduler.issue.running),
-            "finished_block_tasks": self._scheduler.finished_count,
             "blocks_to_repair": self._epoch.transfers.repair.pending_count if self._epoch else 0,
             "shards_without_space": len(self._epoch.transfers.repair.blocked_shards) if self._epoch else 0,
         }

@@ -19,8 +19,7 @@ class HealthMetrics(Struct, gc=False):
     probe_count: float = 0
     probe_seconds: float = 0.0
     """What the latest speed probe took."""
-    block_count: float = 0
-    """Finished block tasks."""
+    finished_block_tasks: float = 0
     received_bytes: float = 0
     """From other hosts."""
     oldest_sequence: float = 0
