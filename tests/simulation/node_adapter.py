@@ -1,6 +1,7 @@
 """The simulator's only access to the internals of a node, apart from its I/O shell."""
 
 from reorder.node.scheduling import backups, costs, finished, scheduler
+from reorder.node.scheduling.task import StolenTask
 from reorder.node.transfer import fetch, repair, replication, serving
 from reorder.protocol import bulk, tree
 from reorder.storage.interface import CACHE_VERSION_ID
@@ -59,6 +60,15 @@ def has_suspects(node):
 def request_epoch(node):
     if (epoch := get_epoch(node)) is not None:
         node.process.run_callback(node.machine.link.report_suspect, epoch, None)
+
+
+def has_open_backup(node, peer, cancel):
+    """Return whether the task that the BackupCancel of peer names is open on node."""
+    return any(
+        isinstance(task, StolenTask)
+        and (task.peer, task.launch.context.epoch, task.request_id) == (peer, cancel.epoch, cancel.request_id)
+        for task in node.machine._scheduler._table.tasks
+    )
 
 
 def get_retained_state(node):

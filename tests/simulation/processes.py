@@ -18,10 +18,12 @@ from reorder.protocol.cluster import get_software_versions
 from reorder.protocol.grid import get_chunk_counts, ravel_index
 from reorder.protocol.link import DriverIdentity, LinkMessage
 from reorder.protocol.messages import DataMessage, Message
+from reorder.protocol.stealing import BackupCancel
 from tests.simulation.block_stores import POISON, SimulatedMapper, SimulatedStore, Violation
 from tests.simulation.bulk import SimulatedBulk
 from tests.simulation.kernels import TaskCapture, TaskState
 from tests.simulation.network import SimulatedProcess
+from tests.simulation.node_adapter import has_open_backup
 
 DRIVER_TICK_INTERVAL = 0.1
 
@@ -134,6 +136,12 @@ class SimulatedNode(_Shell):
         self._busy_tick_interval = self._random.choice([BUSY_TICK_INTERVAL, self._mean_task_time / 2])
         self._is_busy_tick_scheduled = False
         self.process.start(self, IDLE_TICK_INTERVAL)
+
+    def handle_message(self, peer, message, now):
+        super().handle_message(peer, message, now)
+        is_delivered = self._cluster.loss_countdown != 0
+        if is_delivered and isinstance(message, BackupCancel) and has_open_backup(self, peer, message):
+            raise Violation(f"node {self.member.node_id} keeps its backup task open after {message}")
 
     def handle_tick(self, now):
         link, health = self.machine.link, self.machine.health
