@@ -135,7 +135,7 @@ def print_tables(runs_file: Any, log_paths: list[Path]) -> None:
     """Show where the time of each run in RUNS_FILE went, from the nodes' activity logs."""
     for run in map(json.loads, runs_file):
         if "launches" in run:
-            print_line(format_timeline(run, log_paths) + "\n")
+            click.echo(format_timeline(run, log_paths) + "\n")
 
 
 if __name__ == "__main__":

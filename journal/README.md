@@ -16,8 +16,10 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Lazy sources and atomic publication](decisions/atomic-publication.md)
 - [Automatic checkpoints](decisions/automatic-checkpoints.md)
 - [Clusters in batch jobs](decisions/batch-clusters.md)
+- [Replacing a cached input on nodes with many executors](decisions/block-faces.md)
 - [Blocks, fusion and the other mechanisms, each by itself](decisions/blocks-and-fusion.md)
 - [Moving array bytes between hosts](decisions/bulk-transfer.md)
+- [Cached results after the loss of a node](decisions/cache-repair.md)
 - [One cached copy of a rechunk, and results that replace their inputs](decisions/cached-rechunks.md)
 - [Cache entries, handles and computed imports](decisions/caches-and-handles.md)
 - [Checkpoints: pages in objects, and generations](decisions/checkpoints.md)
@@ -27,6 +29,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [A fork of the driver that has no observable effect](decisions/confined-fork.md)
 - [What `reorder down` knows about the nodes](decisions/confirmed-stop.md)
 - [Replicating the record](decisions/consensus.md)
+- [Cuts that cost more than they protect](decisions/cut-cost.md)
 - [The dashboard is a thread of the client that works on request](decisions/dashboard.md)
 - [Libraries that were written for Dask](decisions/dask-libraries.md)
 - [A cache of decoded chunks](decisions/decoded-cache.md)
@@ -68,6 +71,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Private tiles without a copy](decisions/private-tiles.md)
 - [Starting and stopping processes](decisions/process-launch.md)
 - [A user function whose result does not fit](decisions/recomputed-results.md)
+- [Refilling lost blocks](decisions/refill.md)
 - [Checks of remote rasters](decisions/remote-raster-checks.md)
 - [A rollback's error can still arrive twice](decisions/repeated-thread-errors.md)
 - [Tasks whose result depends on when or where they run](decisions/reproducible-tasks.md)
@@ -77,15 +81,19 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [What a retry may keep](decisions/retry-checks.md)
 - [Keeping finished work](decisions/reuse.md)
 - [When to run ahead, and how far](decisions/runahead.md)
+- [Requests to S3, and scratch on it](decisions/s3-transfers.md)
 - [Copying a block between two nodes of one host](decisions/same-host-copy.md)
 - [Shuffles and large results go through scratch](decisions/scratch.md)
 - [Setup functions](decisions/setup-functions.md)
 - [Finer shards, unequal nodes and drains](decisions/shard-layers.md)
+- [Reductions of one array in scratch share a pass](decisions/shared-scans.md)
 - [Kernels that a program uses more than once](decisions/shared-subexpressions.md)
 - [The whole-system simulator](decisions/simulator.md)
+- [The main job on a network that is slower than the processors](decisions/slow-network.md)
 - [Small launches](decisions/small-launches.md)
 - [Spill and write-behind](decisions/spill-and-write-behind.md)
 - [What a coordinator may store of a source](decisions/stored-credentials.md)
+- [Stragglers and unhealthy hosts](decisions/stragglers.md)
 - [Reductions that stream](decisions/streaming-reductions.md)
 - [Effects, output and exceptions of speculative tasks](decisions/task-effects.md)
 - [Kinds and states of a node's tasks](decisions/task-states.md)
@@ -115,11 +123,13 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Missed targets](measurements/missed-targets.md)
 - [Round trips of the main job on S3](measurements/object-store-round-trips.md)
 - [Memory and speed of built-in kernels on large tiles](measurements/operation-memory.md)
+- [Passes over memory in the main job](measurements/passes-of-the-main-job.md)
 - [Peak memory](measurements/peak-memory.md)
 - [What the last checks of 0.3 found](measurements/release-checks-0.3.md)
 - [Review of automatic checkpoints](measurements/review-of-automatic-checkpoints.md)
 - [Review of the batch clusters](measurements/review-of-batch-clusters.md)
 - [Review of cached rechunks](measurements/review-of-cached-rechunks.md)
+- [Review of the fault tests that changed after release 0.4](measurements/review-of-changed-fault-tests.md)
 - [Review of changed tests](measurements/review-of-changed-tests.md)
 - [Review of checkpoints, and of the durable snapshot beside files](measurements/review-of-checkpoints.md)
 - [Review of the dashboard, `return_exceptions` and moved tasks](measurements/review-of-dashboard-and-moved-tasks.md)
@@ -129,10 +139,17 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Review of setups, caches, handles and readers](measurements/review-of-function-state.md)
 - [Review of the history id and the confirmed stop](measurements/review-of-history.md)
 - [Review of items, results, sets and deferred reads](measurements/review-of-items-and-deferred-reads.md)
+- [Review of the removed passes](measurements/review-of-kernels.md)
+- [Review of the import cache, seeded functions and cheaper reductions](measurements/review-of-launch-shortcuts.md)
 - [Review of rasters, masked operands and NetCDF finalizers](measurements/review-of-rasters-and-local-values.md)
-- [Review of scratch](measurements/review-of-scratch.md)
+- [Review of refills, deltas and checkpoints during a launch](measurements/review-of-refills.md)
+- [Review of the requests to S3](measurements/review-of-s3-transfers.md)
+- [Review of compressed scratch, writer slots, shared passes and forwarded chains](measurements/review-of-scratch.md)
+- [Review of padded layouts and the shuffle of two steps](measurements/review-of-shuffle-layouts.md)
 - [Review of pinned sources](measurements/review-of-sources.md)
 - [Review of spilling and of failure domains](measurements/review-of-spilling-and-domains.md)
+- [Review of backup tasks and demotion](measurements/review-of-stragglers.md)
+- [Review of the faces, the compaction and the repair of the cache](measurements/review-of-the-cache.md)
 - [What the reviews of histories, sources and moved tasks had left](measurements/review-of-the-reviews.md)
 - [Review of the private tiles, the kept executors and the write path](measurements/review-of-tile-and-write-speedups.md)
 - [Review of the recovery of variables by name](measurements/review-of-variable-names.md)
@@ -143,6 +160,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Spilling the main job](measurements/spilling.md)
 - [The targets of release 0.3](measurements/targets-0.3.md)
 - [The duration of `make test`](measurements/test-duration.md)
+- [Where the main job's time goes on separate machines](measurements/where-the-time-goes.md)
 - [The write and the last commit of the main job](measurements/write-path-of-the-main-job.md)
 - [xarray analyses beside Dask](measurements/xarray-against-dask.md)
 - [Untuned analyses from compressed files (B1)](measurements/xarray-from-files.md)

@@ -59,7 +59,8 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Dask ran deferred writes as its own tasks](dask-runs-deferred-writes.md)
 - [Dask's worker processes wrote to staged files unobserved](dask-workers-write-staged-files.md)
 - [A data directory with `..` depended on the working directory](data-directory-through-working-directory.md)
-- [`ds(indexer) = value` was half applied on a full cluster](dataset-assignment-without-capacity.md)
+- [`ds[indexer] = value` was half applied on a full cluster](dataset-assignment-without-capacity.md)
+- [A stateless function ignored the decimal context of its object operands](decimal-context-of-object-operands.md)
 - [Opened integers with units="days" or an integer scale_factor could not be saved](decoded-integers-cannot-be-saved.md)
 - [The default `disk_limit` of a resumed cluster exceeded its file system](default-disk-limit-counts-links.md)
 - [A deferred block waited only for the latest client](deferred-block-with-two-clients.md)
@@ -76,7 +77,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A store whose bytes differ at each read raised `SourceChangedError`](digest-of-unstable-bytes.md)
 - [A discarded += makes a Dataset unreadable](discarded-addition-to-dataset.md)
 - [A rollback of `ds += other` discarded the dataset](discarded-in-place-dataset-arithmetic.md)
-- [A write through x(k) was lost for a distributed k](distributed-scalar-index.md)
+- [A write through x[k] was lost for a distributed k](distributed-scalar-index.md)
 - [A NaN made a contraction copy all of its sliding windows](dot-with-nan-copies-windows.md)
 - [`reorder down` deleted the copies on temporary nodes before the others were saved](down-deletes-temporary-copies.md)
 - [`reorder down` reported a failed save for an unrelated directory](down-reports-unrelated-directory.md)
@@ -125,12 +126,14 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A failed request for a sidecar file unmasked a VRT, or a raster with an opener](failed-sidecar-request-of-vrt.md)
 - [A failed request for a sidecar file unmasked a raster](failed-sidecar-request.md)
 - [A failed request at opening disabled the check of a URL's version](failed-version-request.md)
+- [A source whose transfers failed hid the copy of a former holder](failing-source-hides-former-holder.md)
 - [An error of two tiles named a third](fault-of-whole-block.md)
 - [The fault of a corrupt chunk covered an intact neighbor](fault-region-covers-intact-chunk.md)
 - [The fault of `rolling_exp` had a transposed region](fault-region-of-rolling-exp.md)
 - [Arrays of few blocks fill some nodes first (open)](few-blocks-unbalance-nodes.md)
 - [The files of one write were published one by one](files-are-published-one-by-one.md)
 - [find_failures listed good tiles after an overwrite](find-failures-after-overwrite.md)
+- [The first attribute of a package's function did not reach tasks](first-attribute-of-package-function.md)
 - [Fixes by release](fixes-by-release.md)
 - [The test of interrupted locks ended early](flaky-lock-test.md)
 - [float16 with NaN was not sorted](float16-sort.md)
@@ -182,6 +185,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Ctrl-C inside a write of HDF5 published a damaged file](interrupt-inside-hdf5-write.md)
 - [Ctrl-C during to_netcdf blocked every later NetCDF access](interrupt-leaks-hdf5-lock.md)
 - [Ctrl-C did not cancel `reorder drain`](interrupt-leaves-drain-running.md)
+- [An interrupt of `cancel()` replaced the error of a rollback](interrupt-replaces-error-in-cancel.md)
 - [Ctrl-C in h5netcdf's `close` crashed the client](interrupt-skips-hdf5-close.md)
 - [An interrupted connect blocked the cluster](interrupted-connect.md)
 - [Ctrl-C during the import of h5py broke all later writes](interrupted-import-of-h5py.md)
@@ -228,6 +232,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Opening a remote array described every chunk](memory-of-chunk-names.md)
 - [A method that a package holds was bound to a copy of its object](method-of-package-object.md)
 - [Mirrors with their own ETags count as a changed file](mirrors-with-own-etags.md)
+- [A mispredicted drop made a result depend on its source](mispredicted-drop.md)
 - [A missing block directory passed the disk probe](missing-directory-counts-as-healthy.md)
 - [The directory of an own module counted as read](module-directory-counted-as-read.md)
 - [An own module was taken for the standard library's](module-with-standard-name.md)
@@ -399,6 +404,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Captured objects lost state that their pickles omit](state-that-pickles-omit.md)
 - [Statistics of constant series were infinite](statistics-of-constant-series.md)
 - [The status showed no repair while blocks had one copy](status-hides-single-copy.md)
+- [A stop request reached a slot whose task had finished](stop-request-for-a-vacated-slot.md)
 - [A store's name resolved to another place for writing](store-names.md)
 - [A path with `#`, `?` or `;` opened another store](store-path-parsed-as-url.md)
 - [Stored bytecode ran on another Python version](stored-bytecode-version.md)
@@ -440,6 +446,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Updates with undecoded times were refused](updates-with-undecoded-times.md)
 - [After an upgrade, an early client was rejected](upgrade-rejects-early-client.md)
 - [After an upgrade, an unchanged command repeats `--replace` (open)](upgrade-repeats-replacement.md)
+- [An upload's lease ended before the node had read it](upload-lease-ends-early.md)
 - [Every repetition of a broadcast was uploaded](upload-of-broadcast.md)
 - [Two statistics of a constant series were rounded](variance-of-constant-series.md)
 - [fault.arrays and recovery returned the wrong views](views-of-fault-arrays.md)

@@ -67,3 +67,9 @@ Shares are of 4,359 `py-spy` samples of both nodes' processes at d85f6a89. The j
 
 - Tiles did not need a new layout here: each block of this job is one contiguous tile. Smaller tiles are strided, and now take one copy instead of two.
 - The first roofline was slower than the job. It used Python's `ssl` sockets, `np.where` and strips of short rows.
+
+## After fewer passes
+
+`two_hosts --cores 32 --rounds 2` on an idle machine, the commits in turn, three times each. 49ff846a took 4.43 to 4.83 s (median 4.69), and 23564dd0
+3.88 to 4.60 s (4.15), beside 5.04 to 5.96 s (5.25) for pipelined Dask: 1.27 times as fast, and 1.6 times the roofline. The whole gain is in the climatology and the
+regression, which fell from 1.1 to 0.7 s. The stencil (0.76 s) and the filter (1.2 s) did not change, and are mostly the job's own functions.
