@@ -13,3 +13,7 @@ that is not cancelled, which 2 of 200 seeds violated before.
 That was incomplete, because the watermark forgets a squashed launch at once. A later launch on other nodes could move it past an upload whose
 reader had not received the squash, and without a later launch the array stayed in the client. A squash of a leased upload is now followed by a
 barrier that stops no task, and the array is held until every node has confirmed it.
+
+A node also cancels its later tasks at a fault of its own, and so closes their launches before the driver's `Squash` arrives. Only that
+`Squash` cancelled the read of an upload, which could therefore outlive its lease (`durable_updates`, seed 424). The node discarded its
+result, so no value was affected. `TaskTable.cancel_task` now cancels the read.

@@ -20,6 +20,7 @@ from tests.simulation.system import run_seed
         pytest.param(931, "stale_snapshots", "DataLostError", id="second-recovery-of-one-snapshot"),
         pytest.param(501070, None, "ValueError", id="region-of-a-mirrored-formula"),
         pytest.param(176, None, "TileError", id="upload-of-a-discarded-entry"),
+        pytest.param(424, "durable_updates", "DataLostError", id="upload-after-a-fault-on-its-node"),
     ],
 )
 def test_seed_agrees_with_the_model(monkeypatch, seed, scenario_name, counter_name):

@@ -33,6 +33,7 @@ from reorder.node.scheduling.task import (
     StolenTask,
     Subtask,
     Task,
+    UploadTask,
 )
 from reorder.node.transfer.unnamed_buffers import BufferExchange
 from reorder.primitives.input_keys import has_tile_keys
@@ -284,6 +285,8 @@ class TaskTable:
             self._close_subtask(task)
         elif isinstance(task, BlockTask):
             self._close_cancelled_split(task)
+        elif isinstance(task, UploadTask) and task.read is not None:
+            context.bulk.cancel_read(task.read)
 
     def abandon_attempts(self, task: Task) -> None:
         """Stop the executor that runs task, or those of an earlier epoch that it waits for. It stays open."""

@@ -9,6 +9,7 @@ from reorder.node.scheduling.states import CANCELLED_STATES, TRANSITIONS, WAITIN
 from reorder.node.scheduling.subtasks import derive_stage
 from reorder.node.transfer.resolver import InputSet
 from reorder.primitives.stage import Loop, Stage
+from reorder.protocol.bulk import BulkRead
 from reorder.protocol.cluster import Member
 from reorder.protocol.grid import Region, get_region_shape
 from reorder.protocol.messages import TaskKey
@@ -143,6 +144,9 @@ class AliasTask(PrimaryTask):
 
 class UploadTask(PrimaryTask):
     """A block whose bytes the driver sends."""
+
+    read: BulkRead | None = None
+    """The read in flight. The driver ends its lease once the launch is closed."""
 
 
 class ReleaseTask(PrimaryTask):

@@ -19,7 +19,6 @@ class UploadReceiver:
         self._table = table
         self._uploads: dict[BlockKey, Upload] = {}
         self._waiting_tasks: dict[BlockKey, UploadTask] = {}
-        self._reads: dict[UploadTask, BulkRead] = {}
 
     def handle_upload(self, upload: Upload) -> None:
         if not self._table.backlog.is_closed(upload.sequence):
@@ -53,26 +52,23 @@ class UploadReceiver:
         self._waiting_tasks = {
             key: task for key, task in self._waiting_tasks.items() if not task.is_cancelled
         }
-        for task, read in self._reads.items():
-            if task.is_cancelled:
-                task.launch.context.bulk.cancel_read(read)
 
     def _start_read(self, task: UploadTask, upload: Upload, buffer: Buffer, attempt_count: int) -> None:
         context = task.launch.context
-        read = self._reads[task] = BulkRead(
+        task.read = BulkRead(
             cast(str, context.view.driver),
             upload.access_key,
             cast(LeasedRegion, upload.source),
             buffer.location,
             partial(self._finish_read, task, upload, buffer, attempt_count),
         )
-        context.bulk.start_read(read)
+        context.bulk.start_read(task.read)
 
     def _finish_read(
         self, task: UploadTask, upload: Upload, buffer: Buffer, attempt_count: int, error: OSError | None
     ) -> None:
         context = task.launch.context
-        del self._reads[task]
+        task.read = None
         if task.is_cancelled:
             context.store.release(buffer)
         elif error is None:
