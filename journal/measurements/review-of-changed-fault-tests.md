@@ -68,3 +68,8 @@ A fuzzer's client crashed in netCDF4 once. That crash was not reproduced, so non
 | A background collection frees a young cycle, such as a traceback, that has the last reference to an old file manager. Its finalizer takes the lock, but xarray reads metadata without it | Fixed: the finalizer is postponed to a collection in a user's thread. This route needs no second user thread |
 | Collections in threads that were not recognized as background threads: dashboard requests, the pools that write and verify checkpoints, the removal of a staging directory, and the threads of Zarr and fsspec | Fixed. The pools of `checkpoints/arrays.py` and asyncio's default executors remain unnamed |
 | `fault.inputs` and a rerun evaluate a source in the calling thread | Open, with a row. It needs a second user thread |
+
+## The check of cancelled backups
+
+9e6130d4 changes `tests/simulation/processes.py` and `node_adapter.py`, because the search for one planted bug exceeded its timeout. It only adds a
+check, which draws no random number, so every seed runs as before. No limit or workload changed.
