@@ -10,8 +10,8 @@
 ## Method
 
 `benchmarks.shared_store run`, then `table` on the nodes' activity logs. The archive has one compressed map per chunk, and every run below was
-verified. The store is SeaweedFS 4.18. The machines are virtual, share their physical hosts, and differ from one cluster to the next by
-up to a factor of two, so **runs on different clusters do not measure a change**. Their network is a tunnel that runs on their own cores.
+verified unless marked. The store is SeaweedFS 4.18. The machines are virtual, share their physical hosts, and differ from one cluster to the next by
+up to a factor of four, so **runs on different clusters do not measure a change**. Their network is a tunnel that runs on their own cores.
 
 **This is not the full size.** At most 500 machines were available, of which 467 ran nodes. They had one core and 4 GiB each, so the data is
 188 GB instead of 30 TB. The ratio of memory to data, 5.3, and the tile size are those of the real case. More cores per machine were
@@ -101,6 +101,9 @@ output are 85 GB after compression, so **the limit is 21 s** at the best of thos
 | First, with the store on 7 of the machines by mistake | f967d11b | Arrays 103.0 and 72.7, xarray 81.0 |
 | First | f967d11b | Arrays 67.6, pipelined Dask with P2P and compressed output 123.6, xarray 70.5, arrays 41.9 |
 | Second, where one machine had 25 to 50% of its time stolen | 23564dd0 | Arrays 98.5, xarray 122.3 |
+| Third, alternately, each on new nodes | f967d11b and 867de53c | Old 161.7 (its verification was cut off), new 133.2, old 151.2 |
+
+The third cluster's logs were not examined. Its three runs suggest that the changes did not make the job slower, and are too few to show a gain.
 
 The run of 41.9 s:
 
