@@ -32,14 +32,14 @@ from benchmarks.harness.s3_server import BUCKET_URL, minio_option
 from benchmarks.harness.stored_results import SERIES_NAME, start_verifier
 from benchmarks.main_job import ARCHIVE_NAME, create_run_directory
 from benchmarks.peers import start_peer
+from benchmarks.peers.main_job import COMPRESSOR as COMPRESSOR
 from benchmarks.peers.main_job import GraphOptions, run_graph_job
 from reorder.demo.generator import GeneratedArchive
-from reorder.demo.job import ANOMALY_STORE, TREND_STORE, run_job
+from reorder.demo.job import run_job
 from reorder.demo.runner import time_job
 from reorder.demo.timing import StepTimer
-from reorder.demo.xarray_job import RESULT_STORE, run_xarray_job
+from reorder.demo.xarray_job import run_xarray_job
 
-COMPRESSOR = zarr.codecs.BloscCodec(cname="lz4", clevel=5, shuffle="shuffle")
 DASK_VARIANTS = ("p2p", "tasks", "p2p-compressed", "tasks-compressed")
 VERSIONS = {"array": run_job, "xarray": run_xarray_job}
 DISKLESS_LIMIT_BYTES = 64 << 20
@@ -92,9 +92,6 @@ class JobFiles:
             self._download_outputs(series)
         else:
             np.savez(output_directory / SERIES_NAME, *series)
-        if (output_directory / RESULT_STORE).exists():
-            for name, store in (("trend", TREND_STORE), ("anomaly", ANOMALY_STORE)):
-                (output_directory / RESULT_STORE / name).rename(output_directory / store)
 
 
 def raise_timeout(*_: Any) -> None:

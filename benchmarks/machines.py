@@ -66,16 +66,23 @@ def write_local_archive(target: str, archive_path: Path, shape: tuple[int, ...] 
 
 @main.command("start-dask")
 @click.argument("scheduler_address")
+@click.argument("worker_options", nargs=-1)
 @click.option("--host", required=True, help="This machine's address.")
 @click.option("--workers", "worker_count", type=int, default=os.cpu_count(), help="0 starts the scheduler.")
-def start_dask(scheduler_address: str, host: str, worker_count: int) -> None:
-    """Run Dask's processes of this machine, in their fastest configuration, until they are terminated."""
+def start_dask(scheduler_address: str, worker_options: list[str], host: str, worker_count: int) -> None:
+    """Run Dask's processes of this machine, in their fastest configuration, until they are terminated.
+
+    WORKER_OPTIONS, after `--`, go to `dask worker`.
+    """
     from benchmarks.peers.dask_peer import SETTINGS, WORKER_OPTIONS
 
     shared = ["--host", host, "--no-dashboard"]
-    commands = [["worker", scheduler_address, *shared, *WORKER_OPTIONS]] * worker_count
+    commands = [["worker", scheduler_address, *shared, *WORKER_OPTIONS, *worker_options]] * worker_count
     commands = commands or [["scheduler", *shared, "--port", scheduler_address.rpartition(":")[2]]]
     environment = os.environ | SETTINGS | comparison.PEER_ENVIRONMENT | {"OPENBLAS_NUM_THREADS": "1"}
+    if "--memory-limit" in worker_options:  # Memory that glibc keeps would count against the limit.
+        environment.pop("MALLOC_MMAP_THRESHOLD_", None)
+        environment["MALLOC_TRIM_THRESHOLD_"] = str(1 << 16)
     with ExitStack() as stack:
         for arguments in commands:
             stack.enter_context(subprocess.Popen([sys.executable, "-m", "dask", *arguments], env=environment))

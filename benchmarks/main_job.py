@@ -20,14 +20,17 @@ import reorder as ro
 from benchmarks.harness import cluster, comparison
 from benchmarks.harness.cluster_archive import generate_archive, verify_in_cluster
 from benchmarks.harness.comparison import Run
+from benchmarks.harness.dashboard_reader import poll_dashboard
 from benchmarks.harness.report import print_line, write_report
 from benchmarks.harness.stored_results import SERIES_NAME, start_verifier
 from benchmarks.peers import start_peer
-from benchmarks.peers.main_job import run_graph_job, run_numpy_job
+from benchmarks.peers.main_job import COMPRESSOR, GraphOptions, run_graph_job, run_numpy_job
 from reorder.demo.archive import write_archive
 from reorder.demo.generator import GeneratedArchive
+from reorder.demo.job import run_job
 from reorder.demo.runner import time_job
 from reorder.demo.timing import StepTimer
+from reorder.demo.xarray_job import run_xarray_job
 
 SHAPE = (240, 721, 1440)
 """20 years of monthly maps at a quarter degree: 0.93 GiB."""
@@ -62,14 +65,18 @@ def serve_reorder(
         def run_variant(variant: str) -> Run:
             output_directory = create_run_directory(directory) if directory else None
             client.sync()
-            run = time_job(
-                client,
-                lambda: ro.from_zarr(Path(directory, ARCHIVE_NAME)) if directory else stored_archive,
-                inputs,
-                output_directory,
-                sync_steps=variant == "synced steps",
-            )
-            record = {"seconds": run.wall_seconds, "step_seconds": run.step_seconds}
+            with (
+                poll_dashboard(client.dashboard_link) if "dashboard" in variant else nullcontext({}) as record
+            ):
+                run = time_job(
+                    client,
+                    lambda: ro.from_zarr(Path(directory, ARCHIVE_NAME)) if directory else stored_archive,
+                    inputs,
+                    output_directory,
+                    sync_steps=variant == "synced steps",
+                    run_steps=run_xarray_job if "xarray" in variant else run_job,
+                )
+            record |= {"seconds": run.wall_seconds, "step_seconds": run.step_seconds}
             if output_directory:
                 series = run.result.station_series, run.result.global_mean
                 np.savez(output_directory / SERIES_NAME, *map(np.asarray, series))
@@ -96,7 +103,11 @@ def serve_peer(
             start = time.perf_counter()
             if peer:
                 arguments = peer, da, variant, archive_path, inputs, archive.singular_cell
-                series = run_graph_job(*arguments, output_directory, timer)[2:]
+                options = GraphOptions(
+                    rechunk_method="p2p" if "p2p" in variant else None,
+                    compressor=COMPRESSOR if "compressed" in variant else None,
+                )
+                series = run_graph_job(*arguments, output_directory, timer, options)[2:]
             else:
                 series = run_numpy_job(archive_path, inputs, output_directory, timer)
             seconds = time.perf_counter() - start
@@ -106,10 +117,20 @@ def serve_peer(
         yield run_variant
 
 
+def print_dashboard_lag(runs: dict[str, list[Run]]) -> None:
+    for name, group in runs.items():
+        if "lag_seconds" in group[0]:
+            print_line(
+                f"{name}: at most {max(run['lag_seconds'] for run in group):.2f} s behind; "
+                f"{sum(run['polls_without_node_metrics'] for run in group)} of "
+                f"{sum(run['poll_count'] for run in group)} summaries had no node metrics"
+            )
+
+
 def print_step_table(runs: dict[str, list[Run]]) -> None:
     """Print the median step times of the variants that wait after each step."""
     for name, group in runs.items():
-        if "pipelined" not in name and name != "reorder precise":
+        if "pipelined" not in name and name not in ("reorder precise", "reorder dashboard"):
             steps = {
                 step: np.median([run["step_seconds"][step] for run in group])
                 for step in group[0]["step_seconds"]
@@ -133,6 +154,7 @@ def print_step_table(runs: dict[str, list[Run]]) -> None:
     "part, and write nothing. Only reorder runs, and the time is not comparable with the full job.",
 )
 @click.option("--sync-steps", is_flag=True, help="Also run reorder with a commit after each step.")
+@click.option("--dashboard", is_flag=True, help="Also run reorder while a process polls its dashboard.")
 @click.option(
     "--formulation",
     "formulations",
@@ -157,6 +179,7 @@ def main(
     directory: str,
     no_files: bool,
     sync_steps: bool,
+    dashboard: bool,
     formulations: tuple[str, ...],
     array_libraries: tuple[str, ...],
     output: Path | None,
@@ -165,6 +188,7 @@ def main(
     archive = GeneratedArchive(parameters["shape"], parameters["seed"])
     inputs = archive.make_inputs(tile_shape or TILE_SHAPES[target])
     variants = {"reorder": ["precise", *["synced steps"] * sync_steps], "numpy": ["one process"]}
+    variants["reorder"] += ["dashboard"] * dashboard
     for system, libraries in (("frisky", ["dask_array"]), ("dask", array_libraries)):
         variants[system] = list(map(" ".join, product(("precise", "pipelined"), formulations, libraries)))
     parameters["systems"] = parameters["systems"] or DEFAULT_SYSTEMS[target]
@@ -188,6 +212,7 @@ def main(
 
     seconds = comparison.summarize_runs(runs)
     print_step_table(runs)
+    print_dashboard_lag(runs)
     comparison.print_throughput(seconds, inputs.logical_task_count)
     groups = {
         "the best precise peer": " precise",

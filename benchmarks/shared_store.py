@@ -6,7 +6,7 @@ the stores that it wrote.
 
 import json
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from math import isqrt, prod
 from pathlib import Path
 from typing import Any
@@ -19,6 +19,7 @@ import reorder as ro
 from benchmarks import object_store
 from benchmarks.beyond_memory import COMPRESSOR, DASK_VARIANTS, VERSIONS
 from benchmarks.harness.cluster_archive import generate_archive, verify_in_cluster
+from benchmarks.harness.dashboard_reader import poll_dashboard
 from benchmarks.harness.report import print_line
 from benchmarks.harness.s3_server import BUCKET_URL
 from benchmarks.harness.timeline import format_timeline, record_launches
@@ -31,6 +32,9 @@ from reorder.demo.timing import StepTimer
 from reorder.demo.xarray_job import RESULT_STORE
 
 BYTE_STATISTICS = ("bytes_read", "bytes_transferred", "bytes_replicated")
+CHECKPOINT_URL = f"{BUCKET_URL}/checkpoint"
+
+address_option = click.option("--address", required=True, help="The connection file of the reorder cluster.")
 
 
 @click.group(help=__doc__)
@@ -38,13 +42,20 @@ def main() -> None:
     pass
 
 
-def run_reorder(client: ro.Client, version: str, archive_url: str, inputs: JobInputs) -> dict[str, Any]:
+def run_reorder(
+    client: ro.Client, version: str, archive_url: str, inputs: JobInputs, has_checkpoint: bool
+) -> dict[str, Any]:
     before, output = client.get_stats(), object_store.open_output_prefix()
     with record_launches(client) as record:
         run = time_job(client, lambda: ro.from_zarr(archive_url), inputs, output, False, VERSIONS[version])
         record["series"] = np.asarray(run.result.station_series), np.asarray(run.result.global_mean)
     after = client.get_stats()
     counts = {name: (after[name] - before[name]) / 1e9 for name in BYTE_STATISTICS}
+    counts["recoveries"] = after["recoveries"] - before["recoveries"]
+    if has_checkpoint:
+        start = time.time()
+        client.checkpoint(CHECKPOINT_URL, run.result._asdict() | {"tile_shape": inputs.tile_shape})
+        counts["checkpoint"] = time.time() - start
     return record | {"figures": run.step_seconds | counts}
 
 
@@ -69,11 +80,13 @@ def run_dask(
 
 @main.command("run")
 @click.argument("variants", nargs=-1, type=click.Choice([*VERSIONS, *DASK_VARIANTS]))
-@click.option("--address", required=True, help="The connection file of the running reorder cluster.")
+@address_option
 @click.option("--dask-scheduler", help="The address of Dask's scheduler.")
 @click.option("--shape", type=int, nargs=3, default=(12_000, 721, 1440), show_default=True)
 @click.option("--tile-bytes", type=click.IntRange(min=1), default=64_000_000, show_default=True)
 @click.option("--scratch", "has_scratch", is_flag=True, help="Give the client a scratch in the bucket.")
+@click.option("--checkpoint", "has_checkpoint", is_flag=True, help="Save the results after the clock stops.")
+@click.option("--dashboard", "has_dashboard", is_flag=True, help="Poll the dashboard, and report its lag.")
 @click.option(
     "--output", type=click.File("a", lazy=False), required=True, help="Gets a line of JSON per run."
 )
@@ -84,6 +97,8 @@ def run_variants(
     shape: tuple[int, int, int],
     tile_bytes: int,
     has_scratch: bool,
+    has_checkpoint: bool,
+    has_dashboard: bool,
     output: Any,
 ) -> None:
     """Run VARIANTS in order. The archive is written first, unless the bucket has it."""
@@ -108,8 +123,11 @@ def run_variants(
             if file_system.exists(object_store.OUTPUT_URL):
                 file_system.rm(object_store.OUTPUT_URL, recursive=True)
             client.sync()
+            print_line(f"{variant} starts at {time.time():.0f}")
             if variant in VERSIONS:
-                run = run_reorder(client, variant, archive_url, inputs)
+                with poll_dashboard(client.dashboard_link) if has_dashboard else nullcontext({}) as polls:
+                    run = run_reorder(client, variant, archive_url, inputs, has_checkpoint)
+                run["figures"] |= polls
             else:
                 run = run_dask(dask_scheduler, variant, archive_url, archive, inputs)
             series = run.pop("series")
@@ -126,6 +144,20 @@ def run_variants(
             print_line(f"  verified in {time.time() - start:.0f} s")
             run |= {"variant": variant, "data_bytes": 4 * prod(shape), "errors": errors}
             print(json.dumps(run), file=output, flush=True)
+
+
+@main.command("restore")
+@address_option
+def restore_results(address: str) -> None:
+    """Restore what `run array --checkpoint` has saved, on any cluster, and verify it."""
+    start = time.time()
+    with ro.connect(address):
+        values = ro.restore(CHECKPOINT_URL)
+        print_line(f"connected and restored in {time.time() - start:.1f} s")
+        archive = GeneratedArchive(values["anomaly"].shape)
+        inputs = archive.make_inputs(values.pop("tile_shape"))
+        verify_in_cluster(JobResult(**values), archive, inputs)
+        print_line(f"verified after {time.time() - start:.0f} s")
 
 
 @main.command("table")

@@ -29,7 +29,7 @@ from benchmarks.main_job import ARCHIVE_NAME, create_run_directory
 from benchmarks.peers.main_job import run_graph_job
 from reorder.demo.archive import write_archive
 from reorder.demo.generator import GeneratedArchive
-from reorder.demo.job import ANOMALY_STORE, TREND_STORE, run_job
+from reorder.demo.job import run_job
 from reorder.demo.runner import time_job
 from reorder.demo.timing import StepTimer
 
@@ -46,7 +46,7 @@ def get_node_limits(shape: Any, capacity: float) -> tuple[int, int]:
 
 @contextmanager
 def serve_reorder(shape: Any, tile_shape: Any, directory: str, **_: Any) -> Iterator[Callable[[str], Run]]:
-    from reorder.demo.xarray_job import RESULT_STORE, run_xarray_job
+    from reorder.demo.xarray_job import run_xarray_job
 
     inputs, archive_path = (
         GeneratedArchive(tuple(shape)).make_inputs(tuple(tile_shape)),
@@ -71,10 +71,6 @@ def serve_reorder(shape: Any, tile_shape: Any, directory: str, **_: Any) -> Iter
             series = list(map(np.asarray, (run.result.station_series, run.result.global_mean)))
             seconds, statistics = time.perf_counter() - start, client.get_stats()
         np.savez(output_directory / SERIES_NAME, *series)
-        for name, store in (
-            (("trend", TREND_STORE), ("anomaly", ANOMALY_STORE)) if version == "xarray" else ()
-        ):
-            (output_directory / RESULT_STORE / name).rename(output_directory / store)
         return {
             "seconds": seconds,
             "step_seconds": run.step_seconds,

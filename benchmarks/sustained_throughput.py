@@ -10,6 +10,7 @@ import click
 from benchmarks.harness import cluster
 from benchmarks.harness.report import output_option, print_line, write_report
 from benchmarks.harness.sustained_load import format_sustained_load, measure_sustained_load
+from reorder.driver.core import fusion_policy
 
 REQUIRED_TASKS_PER_SECOND = 40_000
 
@@ -19,6 +20,7 @@ REQUIRED_TASKS_PER_SECOND = 40_000
 @click.option("--tiles", "tile_count", type=click.IntRange(min=1), default=4800, show_default=True)
 @click.option("--duration", type=click.FloatRange(min=0.1), default=60, show_default=True, help="Seconds.")
 @click.option("--mode", type=click.Choice(["precise", "deferred"]), default="precise", show_default=True)
+@click.option("--fusion/--no-fusion", "has_fusion", default=True, help="Whether consecutive launches fuse.")
 @cluster.cores_option
 @cluster.address_option
 @output_option
@@ -27,10 +29,13 @@ def main(
     tile_count: int,
     duration: float,
     mode: str,
+    has_fusion: bool,
     core_count: int,
     address: str | None,
     output: Path | None,
 ) -> None:
+    if not has_fusion:
+        fusion_policy.MAX_CHAIN_LAUNCHES = 1
     runs = []
     for node_count in node_counts[:1] if address else node_counts:
         with cluster.open_cluster(address, node_count) as (connection_file, _):

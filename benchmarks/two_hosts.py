@@ -21,6 +21,8 @@ from reorder.demo.archive import write_archive
 from reorder.demo.generator import GeneratedArchive
 
 HOST_COUNT = 2
+VERSIONS = ("array", "xarray", "dashboard", "shared-memory")
+DASK_VARIANTS = ("tasks", "tasks-compressed", "p2p", "p2p-compressed")
 serve_peer = main_job.serve_peer
 
 
@@ -32,11 +34,11 @@ def serve_reorder(**parameters: Any) -> Iterator[Callable[[str], Run]]:
         hosts.start_hosts(HOST_COUNT, parameters["core_count"] // HOST_COUNT) as separate,
         cluster.open_cluster(None, HOST_COUNT) as (shared_address, _),
     ):
-        addresses = {"two hosts": separate.address, "shared memory": shared_address}
 
         def run_variant(variant: str) -> Run:
-            with main_job.serve_reorder(**parameters | {"address": addresses[variant]}) as run_job:
-                return run_job("precise")
+            address = shared_address if variant == "shared-memory" else separate.address
+            with main_job.serve_reorder(**parameters | {"address": address}) as run_job:
+                return run_job(variant)
 
         yield run_variant
 
@@ -46,13 +48,39 @@ def serve_reorder(**parameters: Any) -> Iterator[Callable[[str], Run]]:
 @click.option("--shape", type=int, nargs=3, default=(240, 1441, 2880), show_default=True)
 @click.option("--tile-shape", type=click.IntRange(min=1), nargs=2, default=(181, 180), show_default=True)
 @click.option("--seed", type=click.IntRange(min=0), default=0, show_default=True)
+@click.option(
+    "--version",
+    "versions",
+    type=click.Choice(VERSIONS),
+    multiple=True,
+    default=("array", "xarray", "shared-memory"),
+    show_default=True,
+    help="dashboard is the array version while a process polls the dashboard.",
+)
+@click.option(
+    "--dask",
+    "dask_variants",
+    type=click.Choice(DASK_VARIANTS),
+    multiple=True,
+    default=DASK_VARIANTS[:2],
+    show_default=True,
+)
 @cluster.directory_option
-def main(directory: str, output: Path | None, **parameters: Any) -> None:
+def main(
+    directory: str,
+    versions: tuple[str, ...],
+    dask_variants: tuple[str, ...],
+    output: Path | None,
+    **parameters: Any,
+) -> None:
     if parameters["address"] or parameters["core_count"] < HOST_COUNT:
         raise click.UsageError(f"this benchmark starts its own clusters, on at least {HOST_COUNT} --cores")
     archive = GeneratedArchive(parameters["shape"], parameters["seed"])
     inputs = archive.make_inputs(parameters["tile_shape"])
-    variants = {"reorder": ["two hosts", "shared memory"], "dask": ["pipelined blockwise dask.array"]}
+    variants = {
+        "reorder": versions,
+        "dask": [f"pipelined blockwise {name} dask.array" for name in dask_variants],
+    }
     with (
         TemporaryDirectory(prefix="two-hosts-", dir=directory) as parameters["directory"],
         start_verifier(archive, inputs, Path(parameters["directory"])) as verify_directory,
@@ -65,7 +93,11 @@ def main(directory: str, output: Path | None, **parameters: Any) -> None:
             lambda run: run | {"errors": verify_directory(Path(parameters["directory"], "run"))},
         )
     seconds = comparison.summarize_runs(runs)
-    speedups = comparison.compute_speedups(seconds, "reorder two hosts", {"pipelined Dask": "^dask"})
+    speedups = {
+        version: comparison.compute_speedups(seconds, f"reorder {version}", {"pipelined Dask": "^dask"})
+        for version in versions
+    }
+    main_job.print_dashboard_lag(runs)
     write_report("two_hosts", {"seconds": seconds, "speedups": speedups, "runs": runs}, output)
     for name, group in runs.items():
         steps = {

@@ -26,6 +26,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [The opening time of an array on a file server](decisions/clock-of-a-file-server.md)
 - [Items, results and sets: a closed list](decisions/closed-list-items.md)
 - [Commit and recovery](decisions/commit-and-recovery.md)
+- [Listing a large array in concurrent key ranges](decisions/concurrent-listings.md)
 - [A fork of the driver that has no observable effect](decisions/confined-fork.md)
 - [What `reorder down` knows about the nodes](decisions/confirmed-stop.md)
 - [Replicating the record](decisions/consensus.md)
@@ -33,6 +34,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [The dashboard is a thread of the client that works on request](decisions/dashboard.md)
 - [Libraries that were written for Dask](decisions/dask-libraries.md)
 - [A cache of decoded chunks](decisions/decoded-cache.md)
+- [A block that does not wait, and the reads that bypass it](decisions/deferred-handles.md)
 - [A function that can read a file waits at its line](decisions/deferred-reads.md)
 - [Running dask.delayed graphs on the nodes](decisions/delayed-graphs.md)
 - [Format 2 of array descriptions](decisions/description-format-2.md)
@@ -54,6 +56,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Checking links before and after an eviction](decisions/link-checks.md)
 - [Routing around broken links](decisions/link-relays.md)
 - [Functions that need a whole axis](decisions/long-axes.md)
+- [A retry of `ro.map` over files keeps no items](decisions/map-retries-over-files.md)
 - [Failure detection and the shard map](decisions/membership.md)
 - [NetCDF in tasks](decisions/netcdf-tasks.md)
 - [The structure of the node](decisions/node-structure.md)
@@ -70,6 +73,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [From precise interrupts to precise exceptions](decisions/precise-interrupts.md)
 - [Private tiles without a copy](decisions/private-tiles.md)
 - [Starting and stopping processes](decisions/process-launch.md)
+- [Read-only clients](decisions/read-only-clients.md)
 - [A user function whose result does not fit](decisions/recomputed-results.md)
 - [Refilling lost blocks](decisions/refill.md)
 - [Checks of remote rasters](decisions/remote-raster-checks.md)
@@ -110,9 +114,11 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Auditing the array layer against NumPy](measurements/array-audit.md)
 - [Audit of fusion, the cache and the driver's transfers](measurements/audit-of-fusion-and-cache.md)
 - [Auditing retired observation, reuse and expressions](measurements/audit-of-recomputation.md)
+- [Audit of release 0.5](measurements/audit-of-release-0.5.md)
 - [Auditing the restricted replay, data connections and results that do not fit](measurements/audit-of-restricted-replay.md)
 - [The baseline](measurements/baseline.md)
 - [The executor's cost per task and per tile](measurements/executor-costs.md)
+- [Figures of earlier releases](measurements/figures-of-earlier-releases.md)
 - [The counts of full size](measurements/full-size-counts.md)
 - [A second search for wrong values](measurements/further-cases.md)
 - [The main job on 32 cores](measurements/main-job-on-32-cores.md)
@@ -126,6 +132,8 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Passes over memory in the main job](measurements/passes-of-the-main-job.md)
 - [Peak memory](measurements/peak-memory.md)
 - [What the last checks of 0.3 found](measurements/release-checks-0.3.md)
+- [The last checks of 0.5](measurements/release-checks-0.5.md)
+- [Review against the documents of Zarr, S3, NFS, Lustre, Slurm and PBS](measurements/review-against-specifications.md)
 - [Review of automatic checkpoints](measurements/review-of-automatic-checkpoints.md)
 - [Review of the batch clusters](measurements/review-of-batch-clusters.md)
 - [Review of cached rechunks](measurements/review-of-cached-rechunks.md)
@@ -135,12 +143,17 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Review of the dashboard, `return_exceptions` and moved tasks](measurements/review-of-dashboard-and-moved-tasks.md)
 - [Review of dask.delayed on the nodes](measurements/review-of-delayed-graphs.md)
 - [Review of the durable snapshot](measurements/review-of-durability.md)
+- [Review of effect pauses, refill timeouts, stolen reductions and queued launches](measurements/review-of-effect-pauses.md)
 - [Review of the file tables, the sliced planner and the admission limit](measurements/review-of-full-size-counts.md)
 - [Review of setups, caches, handles and readers](measurements/review-of-function-state.md)
+- [Review of blocks that do not wait, read-only clients and the notebook features](measurements/review-of-handles-and-read-only-clients.md)
 - [Review of the history id and the confirmed stop](measurements/review-of-history.md)
 - [Review of items, results, sets and deferred reads](measurements/review-of-items-and-deferred-reads.md)
 - [Review of the removed passes](measurements/review-of-kernels.md)
+- [Review of the last fixes of values and stops](measurements/review-of-last-value-fixes.md)
 - [Review of the import cache, seeded functions and cheaper reductions](measurements/review-of-launch-shortcuts.md)
+- [Review of directory leases, caches, updates of stores and job replacement](measurements/review-of-leases-and-stores.md)
+- [Review of concurrent listings, and the cost of `unique`](measurements/review-of-listings.md)
 - [Review of rasters, masked operands and NetCDF finalizers](measurements/review-of-rasters-and-local-values.md)
 - [Review of refills, deltas and checkpoints during a launch](measurements/review-of-refills.md)
 - [Review of the requests to S3](measurements/review-of-s3-transfers.md)
@@ -153,12 +166,14 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [What the reviews of histories, sources and moved tasks had left](measurements/review-of-the-reviews.md)
 - [Review of the private tiles, the kept executors and the write path](measurements/review-of-tile-and-write-speedups.md)
 - [Review of the recovery of variables by name](measurements/review-of-variable-names.md)
+- [The scale test of release 0.5](measurements/scale-test-of-release-0.5.md)
 - [Running on 600 and 1,000 machines](measurements/scale.md)
 - [The main job through scratch](measurements/scratch.md)
 - [The main job on 16 and on 600 machines](measurements/separate-machines.md)
 - [Three simulator seeds that the checker misjudged](measurements/simulator-checks-of-the-snapshot.md)
 - [Spilling the main job](measurements/spilling.md)
 - [The targets of release 0.3](measurements/targets-0.3.md)
+- [Targets of release 0.5](measurements/targets-of-release-0.5.md)
 - [The duration of `make test`](measurements/test-duration.md)
 - [Where the main job's time goes on separate machines](measurements/where-the-time-goes.md)
 - [The write and the last commit of the main job](measurements/write-path-of-the-main-job.md)

@@ -18,17 +18,21 @@ SERIES_CHUNKS = (-1, 4, 5)
 SERIES_TILE_COUNT = 25
 
 
-@contextmanager
-def connect_with_capacity(cluster, archive_multiple, **settings):
-    """The driver plans and admits launches as if one copy could take archive_multiple * VALUES.nbytes."""
+def limit_capacity(capacity_bytes):
+    """Within the returned context, the driver plans and admits launches as if one copy had capacity_bytes."""
     compute_limits = machine.compute_limits
 
     def compute_small_limits(*arguments):
-        return compute_limits(*arguments)._replace(capacity_bytes=int(archive_multiple * VALUES.nbytes))
+        return compute_limits(*arguments)._replace(capacity_bytes=capacity_bytes)
 
+    return patch.object(machine, "compute_limits", compute_small_limits)
+
+
+@contextmanager
+def connect_with_capacity(cluster, archive_multiple, **settings):
     settings = {"min_block_elements": 1, "max_block_elements": 512, **settings}
     with (
-        patch.object(machine, "compute_limits", compute_small_limits),
+        limit_capacity(int(archive_multiple * VALUES.nbytes)),
         connect_to_empty_cluster(cluster, **settings) as client,
     ):
         yield client

@@ -79,10 +79,14 @@ def assert_close(actual, expected):
 class StencilProgram:
     def __init__(self, client, directory, generator, shape, tile_lengths):
         self.client, self.generator, self.log = client, generator, []
-        values = np.random.default_rng(generator.getrandbits(32)).random(shape)
-        zarr.create_array(directory / "archive", data=values, chunks=(1, *shape[1:]), compressors=None)
+        archive, values = self.open_archive(directory, generator.getrandbits(32), shape)
         self.log.append(chunks := (-1, *(self.choose_chunks(size, tile_lengths) for size in shape[1:])))
-        self.pairs = [(ro.from_zarr(directory / "archive").rechunk(chunks), values)]
+        self.pairs = [(archive.rechunk(chunks), values)]
+
+    def open_archive(self, directory, seed, shape):
+        values = np.random.default_rng(seed).random(shape)
+        zarr.create_array(directory / "archive", data=values, chunks=(1, *shape[1:]), compressors=None)
+        return ro.from_zarr(directory / "archive"), values
 
     def choose_chunks(self, length, tile_lengths):
         if self.generator.random() < 0.6:

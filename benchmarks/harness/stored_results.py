@@ -23,6 +23,7 @@ from reorder.demo.verification import (
     measure_error,
     split_windows,
 )
+from reorder.demo.xarray_job import RESULT_STORE
 
 SERIES_NAME = "series.npz"
 """The station series and the global mean."""
@@ -103,6 +104,9 @@ def start_verifier(
         ).values()
 
         def verify_directory(output_directory: Path) -> dict[str, float]:
+            if (output_directory / RESULT_STORE).exists():  # The xarray version writes one group.
+                for name, store in (("trend", TREND_STORE), ("anomaly", ANOMALY_STORE)):
+                    (output_directory / RESULT_STORE / name).rename(output_directory / store)
             measure_window = partial(
                 _measure_window_error, output_directory / ANOMALY_STORE, expected_directory
             )

@@ -67,5 +67,5 @@ def format_sustained_load(run: dict[str, Any]) -> str:
         f"{run['node_count']} nodes: {run['tasks_per_second']:,.0f} committed tasks/s "
         f"for {run['seconds']:.0f} s; launch {format_milliseconds(run['launch_latency_seconds'])}; "
         f"CPU of driver {run['driver_cpu_fraction']:.1%}, of leader {leader}; "
-        f"{run['epoch_changes']} epoch changes"
+        f"{run['epoch_changes']} epoch changes; {run['statistics']['launches_fused']} launches fused"
     )

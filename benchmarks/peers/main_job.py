@@ -24,6 +24,7 @@ from reorder.demo.job import ANOMALY_STORE, RIDGE, TREND_STORE, JobResult
 from reorder.demo.kernels import filter_tile, smooth_tile
 from reorder.demo.timing import StepTimer
 
+COMPRESSOR = zarr.codecs.BloscCodec(cname="lz4", clevel=5, shuffle="shuffle")
 BAND_COUNT = 16
 MIN_TILE_COUNT_FOR_BANDS = 128
 SINGLE_STAGE_RECHUNK = {"method": "tasks", "threshold": 10**9}

@@ -3,6 +3,7 @@
 One file for each bug, in the order of their names: symptom, cause, fix, failed attempts, cost and test.
 
 - [An abandoned drain removed the only copies](abandoned-drain-removes-blocks.md)
+- [An aborted `find_failures` reports a rollback of committed launches](aborted-failure-search-resets-launch-count.md)
 - [Publishing a durable name with more parts lost both values](added-part-of-durable-name.md)
 - [An error advised removing the only key of a stored cluster](advice-to-remove-connection-file.md)
 - [A failed or discarded write changed aliasing](aliasing-after-failed-write.md)
@@ -12,8 +13,9 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A `numpy.dtype` that a program assigns to an encoding counts as inherited (open)](assigned-dtype-counts-as-inherited.md)
 - [A durable array stayed unreadable after a lost value was assigned to it](assigned-lost-value.md)
 - [An assignment to shape corrupted the array](assignment-to-shape.md)
-- [An assignment to the result of `to_numpy()` does not change the variable (open)](assignment-to-to-numpy.md)
+- [An assignment to the result of `to_numpy()` does not change the variable](assignment-to-to-numpy.md)
 - [A committed assignment to an array of an unlisted store could not be recovered](assignment-to-unlisted-store.md)
+- [The audit ignored a rollback into its own snapshot](audit-ignores-rollback-into-snapshot.md)
 - [A failed launch killed the background process of an earlier one](background-process-killed.md)
 - [A backup without hard links exceeded `disk_limit` after its restore](backup-without-hard-links.md)
 - [`groupby_bins` of large `float32` labels had other edges beside bottleneck](bin-edges-with-bottleneck.md)
@@ -209,6 +211,9 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A padded array could not be read](large-padding-refused.md)
 - [A large tile took a full node above its memory limit](large-tile-on-full-node.md)
 - [Some ufuncs were refused on a file larger than the cluster (partly open)](large-ufunc-results-refused.md)
+- [Attempts on eight open bugs of loss and wrong values](last-attempts-on-loss.md)
+- [Last attempts at the expected failures before release 0.5](last-attempts-on-stops.md)
+- [Last attempts on the wrong values of arrays, errors and functions](last-attempts-on-wrong-values.md)
 - [A stop deleted all arrays after the last node with a data directory had left](last-data-directory-leaves.md)
 - [A source's version was taken after a part of it had been read](late-source-versions.md)
 - [A launch raised while another thread imported a library](launch-during-import.md)
@@ -330,6 +335,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A replacement coordinator imposed its default settings](replacement-coordinator-changes-settings.md)
 - [Replacing the wrong coordinator ended the quorum](replacement-ends-quorum.md)
 - [close() freed the array that had replaced a saved one](replacement-of-saved-array.md)
+- [A replay freed a cached rechunk while the launch that fills it ran](replay-frees-cache-in-use.md)
 - [`rerun_task` gave a generated lambda the last value of a global](rerun-of-generated-lambda.md)
 - [A restarted cluster reported the members of its last run as ready](restart-returns-before-first-epoch.md)
 - [A copy at other coordinator addresses changed the original cluster](restore-at-other-addresses.md)
@@ -450,6 +456,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Every repetition of a broadcast was uploaded](upload-of-broadcast.md)
 - [Two statistics of a constant series were rounded](variance-of-constant-series.md)
 - [fault.arrays and recovery returned the wrong views](views-of-fault-arrays.md)
+- [An epoch without a crash repeated side effects](voluntary-epochs-repeat-effects.md)
 - [Functions missed warning filters](warning-filters-of-functions.md)
 - [The weighted mean of a file was a multiple of the right value](weighted-mean-of-file.md)
 - [The window was bounded only for the whole cluster](window-per-node.md)

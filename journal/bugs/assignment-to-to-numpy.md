@@ -1,4 +1,4 @@
-# An assignment to the result of `to_numpy()` does not change the variable (open)
+# An assignment to the result of `to_numpy()` does not change the variable
 
 - **Found by:** client test (`write_to_result_of_to_numpy_is_lost`). Release 0.3.0 and Dask have it too.
 - **Symptom:** After `values = data.to_numpy()` and `values[mask] = np.nan`, `data` is unchanged. With `.values` the assignment raises.
@@ -7,4 +7,4 @@
 - **Failed attempts:** A read-only result made the test pass, and was undone. A program that changes the result and then uses only that
   is right with the copy, and raised `ValueError`.
 - **Cost:** None.
-- **Test:** `tests/known_issues/test_gathered_copies.py` has the expected failure, and that program.
+- **Test:** `tests/integration/test_gathered_copies.py`. [It was closed](last-attempts-on-wrong-values.md#to_numpy) as xarray's own behavior.

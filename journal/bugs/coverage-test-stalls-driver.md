@@ -1,6 +1,6 @@
 # Lazy arithmetic stalled after assignments to bands of a large file
 
-- **Found by:** the tester of the file fixes (`iteration_after_band_assignments_stalls`).
+- **Found by:** the test of the file fixes (`iteration_after_band_assignments_stalls`).
 - **Symptom:** After 18 assignments to a file with 136,000 chunks, each line of arithmetic took about 1 s in the driver.
 - **Cause:** Since the fix of `covered-chunk-is-read.md`, each fold into a `Graph` tested which chunks of the whole array an
   `Overlay` covers, with a Python call for each chunk that patches share.

@@ -1,6 +1,6 @@
 # A chunk was read although an assignment had covered it
 
-- **Found by:** the tester of the connectors (`assigned_region_still_reads_damaged_chunk`); the variants by reading the code and
+- **Found by:** the test of the connectors (`assigned_region_still_reads_damaged_chunk`); the variants by reading the code and
   by a seeded comparison with NumPy.
 - **Symptom:** After `tas[fault.indexers] = np.nan` over a corrupt chunk or a removed file, `rolling` and `median` raised the same
   error again. After an assignment by labels or by a mask, every operation did.

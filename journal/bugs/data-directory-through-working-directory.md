@@ -1,6 +1,6 @@
 # A data directory with `..` depended on the working directory
 
-- **Found by:** a tester's unconfirmed lead.
+- **Found by:** an unconfirmed lead.
 - **Symptom:** After `reorder up --data-directory ../data` and a rename of the working directory, the connection file's link dangled, and
   `reorder down` reported a failed save although the blocks were saved. With `-c` naming that directory's own `connection.json` by
   another spelling, `up` failed with "already exists".

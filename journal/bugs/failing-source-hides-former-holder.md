@@ -8,5 +8,6 @@
 - **Fix:** Nodes and the driver repeat a failed read of a committed block from the former holders too, as they already did after `Missing`.
 - **Failed attempts:** None.
 - **Cost:** One more request for each former holder, only after a failed read.
-- **Remains:** Until the demotion, the leader may evict the healthy end of a failing link, which rejoins after its quarantine.
+- **The eviction:** The leader chose the end with more failed links, or the only one that it could evict. In 20 of 60 seeds of `tests/simulation/test_failing_transfers.py`
+  that removed one or more healthy nodes. An end that has reported a killed transfer process within 10 s is now the only candidate. Nothing tells apart the ends of a link that is broken in the network.
 - **Test:** `test_failed_read_is_repeated_from_a_former_holder`.

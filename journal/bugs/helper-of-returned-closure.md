@@ -1,6 +1,6 @@
 # The helper of a returned closure lost its task's globals (partly open)
 
-- **Found by:** the tester of the function fixes (`returned_lambda_helper_loses_task_global`). Release 0.3.0 is right for a script.
+- **Found by:** the test of the function fixes (`returned_lambda_helper_loses_task_global`). Release 0.3.0 is right for a script.
 - **Symptom:** A task changed a global and returned a lambda that read it through a function of the script. It silently got the client's value.
 - **Cause:** The client replaced each returned function of the script by its original, without comparing the globals.
 - **Fix:** A function that a returned closure names, directly or through other functions, stays a copy if its globals differ from the client's.

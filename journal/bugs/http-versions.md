@@ -1,5 +1,7 @@
 # Over HTTP, only a later modification time counted as a change
 
+Release 0.5 replaces this fix: such a source is [pinned at its first read](../decisions/pinned-sources.md).
+
 **Found by:** connector test; connector leads
 
 **Symptom:** A store that was moved into place, or a server without times, gave new values (`http_replaced_store_is_not_detected`, `http_change_with_etag_only_is_not_detected`). A removed chunk read as the fill value (`removed_http_chunk_reads_as_fill_value`).

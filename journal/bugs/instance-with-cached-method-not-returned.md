@@ -1,6 +1,6 @@
 # A task could not return an instance whose class has a cached method
 
-- **Found by:** the tester of the function fixes (`instance_with_cached_method_cannot_be_returned`); exceptions by reading the code.
+- **Found by:** the test of the function fixes (`instance_with_cached_method_cannot_be_returned`); exceptions by reading the code.
 - **Symptom:** `ro.map` and `map_blocks(dtype=object)` raised a pickling error if a script's class used `cached_property`,
   `functools.cache`, `np.errstate` or `np.vectorize`. An exception of such a class lost its type.
 - **Cause:** Results and exceptions carry their classes through cloudpickle, which rejects objects that a launch can send.

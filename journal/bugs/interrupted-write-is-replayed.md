@@ -1,6 +1,6 @@
 # An interrupted write failed in its replay
 
-- **Found by:** the tester of request histories (`interrupted_write_is_replayed_after_node_loss`).
+- **Found by:** the test of request histories (`interrupted_write_is_replayed_after_node_loss`).
 - **Symptom:** After a node crash and Ctrl-C at the end of `to_zarr` or `to_netcdf`, a later line raised `NodeLostError` and rolled back later launches.
 - **Cause:** The writer removed its staging directory while its launch was confirmed but not committed, so the replay could not write.
 - **Fix:** An interrupted writer with such a launch first waits for its commit or for a failure. At first that covered only

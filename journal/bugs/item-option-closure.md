@@ -1,6 +1,6 @@
 # A closure in a library option had the variables of the last item
 
-- **Found by:** the tester of the function fixes (`item_option_function_has_last_closure`). Release 0.3.0 has it too.
+- **Found by:** the test of the function fixes (`item_option_function_has_last_closure`). Release 0.3.0 has it too.
 - **Symptom:** If the iterator of `map` set pandas' `float_format` to a lambda over its loop variable, all calls used the last value.
 - **Cause:** The options of all items are pickled after the iteration.
 - **Fix:** When a library's options change, the client records shallow copies of the closures among them.

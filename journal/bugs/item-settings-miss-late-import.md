@@ -1,6 +1,6 @@
 # The options of a library that the iterator imported applied to earlier items
 
-- **Found by:** the tester of the function fixes (`item_settings_miss_late_import`). Release 0.3.0 has it too.
+- **Found by:** the test of the function fixes (`item_settings_miss_late_import`). Release 0.3.0 has it too.
 - **Symptom:** If the iterator of `map` first imported a library at a later item and set an option, the calls of earlier items silently got it.
 - **Cause:** The client had no earlier options of that library to compare with.
 - **Fix:** Earlier items get the options that an import gives, including those of Matplotlib's and Dask's configuration files.

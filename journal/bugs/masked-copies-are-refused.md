@@ -1,6 +1,6 @@
 # A stack of masked copies of a large file was refused
 
-- **Found by:** the tester of the file fixes (`stack_of_masked_copies_is_refused`).
+- **Found by:** the test of the file fixes (`stack_of_masked_copies_is_refused`).
 - **Symptom:** `np.stack` or a sum of about 50 copies, each with `copy[:, mask] = nan`, raised `ClusterMemoryError` on an empty cluster.
 - **Cause:** The fix of `covered-chunk-is-read.md` added up to 64 patches of zeros per assignment and kept them out of the steps
   of a `Graph`. They counted toward `HARD_TERM_LIMIT`, above which an expression is stored.

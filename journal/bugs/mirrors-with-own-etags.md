@@ -1,6 +1,6 @@
 # Mirrors with their own ETags count as a changed file
 
-- **Found by:** the tester of stores (`mirrors_with_own_etags_are_refused`). Release 0.3.0 reads them.
+- **Found by:** the test of stores (`mirrors_with_own_etags_are_refused`). Release 0.3.0 reads them.
 - **Symptom:** Unchanged Zarr, NetCDF and raster files behind servers with different ETags raise `SourceChangedError`.
 - **Cause:** The version of a file is its ETag.
 - **Fix:** Over HTTP, neither an ETag nor a time is a version: the [values are pinned](../decisions/pinned-sources.md). Accepting another ETag with an equal

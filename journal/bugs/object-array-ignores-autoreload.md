@@ -1,6 +1,6 @@
 # The instances in an object array miss an edit that `%autoreload` applies
 
-- **Found by:** the tester of the function fixes (`object_array_ignores_autoreload`). Release 0.3.0 has it too.
+- **Found by:** the test of the function fixes (`object_array_ignores_autoreload`). Release 0.3.0 has it too.
 - **Symptom:** After a full reload of their module, the instances silently run an earlier version of an edited method.
 - **Cause:** `%autoreload` replaces the class and assigns it to the live instances. An object array held only a pickle, which
   named the earlier class.

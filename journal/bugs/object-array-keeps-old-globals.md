@@ -7,7 +7,7 @@
 - **Fix:** Each launch of a function pickles such operands again.
 - **Open:** An element that is itself a function is a copy with its own globals, in the client too. It ignores later assignments
   (`object_array_function_keeps_old_globals`), as in release 0.3.0.
-- **Failed attempts:** The array owned a deep copy of its elements that held the program's functions by reference. The tester of that change
+- **Failed attempts:** The array owned a deep copy of its elements that held the program's functions by reference. The test of that change
   found two wrong values, so it was undone. A function also has state: `self.response = lambda: self.scale` referred to the original instead of
   the element (`object_array_closure_refers_to_original`). The second pickle copied generators that the first had advanced
   (`object_array_advances_seeded_generator`).

@@ -1,6 +1,6 @@
 # Object arrays with equal elements share them in the client (open)
 
-- **Found by:** the tester of the function fixes (`computed_element_aliases_object_array`). Release 0.3.0 has it too.
+- **Found by:** the test of the function fixes (`computed_element_aliases_object_array`). Release 0.3.0 has it too.
 - **Symptom:** A change to an element of `deepcopy(array).compute()` silently changes `array`, also for later tasks.
 - **Cause:** An object array is a pickle, and the client caches the loaded elements by its bytes.
 - **Fix:** Open. The array would have to track the identity of each element through every operation.

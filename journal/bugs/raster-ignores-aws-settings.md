@@ -1,6 +1,6 @@
 # The readers of a raster in a bucket ignored the program's settings (partly open)
 
-- **Found by:** the tester of stores (`s3_raster_ignores_aws_settings`). Release 0.3.0 has it too.
+- **Found by:** the test of stores (`s3_raster_ignores_aws_settings`). Release 0.3.0 has it too.
 - **Symptom:** A chunked `s3://` raster opened, but its reads were refused if only the client had `AWS_NO_SIGN_REQUEST` or the right keys.
 - **Cause:** Only environment variables with the prefix of GDAL or of a driver were captured.
 - **Fix:** The switches for anonymous and requester-pays access are captured too.

@@ -1,6 +1,6 @@
 # A raster's missing cells were stored as a wrapped nodata value
 
-- **Found by:** the tester of the file fixes (`unsigned_raster_wraps_nodata`).
+- **Found by:** the test of the file fixes (`unsigned_raster_wraps_nodata`).
 - **Symptom:** After `write_nodata(-9999, encoded=True)` of a `uint16` raster, `to_raster(dtype="int32")` silently stored missing cells as 55537.
 - **Cause:** The values were encoded in the inherited dtype, which cannot hold the fill value, and then cast. It needs no `_Unsigned`.
 - **Fix:** Such a raster is encoded directly in the requested dtype.

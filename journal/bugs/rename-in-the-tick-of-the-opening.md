@@ -3,7 +3,7 @@
 **Found by:** CI
 
 **Symptom:** `test_variable_has_its_opened_values_or_raises[netcdf4-rename-before_chunking]` failed once: the variable had the new
-file's numbers with the old file's packing. That failure refused the first session's work.
+file's numbers with the old file's packing.
 
 **Cause:** A file with another inode and the same size and mtime counts as a host's own copy if its ctime precedes the opening. The
 opening was timed with the precise clock, but ctimes come from the coarse clock, which lags by up to a tick. The same comparison was

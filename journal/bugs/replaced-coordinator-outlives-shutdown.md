@@ -1,6 +1,6 @@
 # A replaced coordinator keeps running after `reorder down` (open)
 
-- **Found by:** a tester's unconfirmed lead, reproduced with four `reorder coordinator` commands.
+- **Found by:** an unconfirmed lead, reproduced with four `reorder coordinator` commands.
 - **Symptom:** After `--replace` of a coordinator that still runs, `reorder down` stops every other server, including the node of that
   command. The old coordinator and its command stay until they get SIGTERM. Nothing is lost.
 - **Cause:** The notice of a shutdown goes to the replicas of the present configuration, and a removed replica does not exit by itself.

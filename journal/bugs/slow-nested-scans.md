@@ -27,5 +27,6 @@
   outside the cluster.
 - **Third attempt:** Fifteen such loops, stopped after 20 s. Unchanged, 8 finished and 7 were refused. Counting the elements before every cell made 12 finish
   and 3 stop. Doing so only without an inner `Graph` made 10 finish and none stop, but `test_repeated_work_in_tiny_regions_is_refused` failed after 97 s.
+- **Fourth attempt:** [A scan at the root stays outside the `Graph`](last-attempts-on-stops.md), which fixes the first cause. Loops along alternating axes remain slow.
 - **Cost:** None.
 - **Test:** `tests/known_issues/test_nested_scans.py` counts the repetitions, and has one expected failure.

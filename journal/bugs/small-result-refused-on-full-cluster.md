@@ -1,6 +1,6 @@
 # A small elementwise result was refused where a large one was not
 
-- **Found by:** a tester's unconfirmed lead, that tiny clusters refuse `count` and `pad`.
+- **Found by:** an unconfirmed lead, that tiny clusters refuse `count` and `pad`.
 - **Symptom:** With 4 MiB stored in a capacity of 4.5 MiB, xarray's `count()` and `sum()`, and `(x > 0).sum()`, raised
   `ClusterMemoryError`. A slightly larger array worked. `pad` was not refused in six modes, for stored arrays of 30% to 90% of the
   capacity or files of up to four times it.

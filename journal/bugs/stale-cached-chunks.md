@@ -10,3 +10,5 @@
   asked for, including the entries of other programs. Each read of an expression would then download its chunks again.
 - **Cost:** None.
 - **Test:** `test_replaced_store_is_opened_again_through_a_cache`, an expected failure.
+
+Superseded by [the later attempts](last-attempts-on-loss.md), which fixed it.

@@ -60,3 +60,16 @@ bytes. Sources are now weighted by how many such shards they have. If whole grou
 
 On 16 real hosts with 4 GiB, a kill after half of the drain's time lost nothing in 12 rounds. Nor did it with release 0.4, because on one
 machine the processors bound the drain, not the links of the leaving hosts.
+
+A later series did lose data: 16 hosts on 4 cores of a machine with a load of 40 to 60, and 4 hosts with notice. The drain's epoch began after 0.12 to 0.22 s.
+
+| Per host | The leaving hosts are killed | Rounds with `DataLostError` |
+| --- | --- | --- |
+| 256 MiB, earlier and with less load | After half of the drain's time | 0 of 5 |
+| 384 MiB | The same | 1 of 6, and 0 of 4 with the hosts of that round |
+| 384 MiB | At once | 3 of 3 |
+| 384 MiB | When the arenas of the others have grown by half of the leaving bytes, which counts copies in flight | 6 of 10, five of them with the same hosts |
+
+In six whole drains, the sockets of a leaving node sent at most 19% of its bytes, so time for half of them on its own link is ample. But the other
+copies go between the remaining nodes at the same time, and only the order within each receiver favors the endangered blocks. With 5 blocks per receiver and
+shared cores, they are then not done before half of all copies. A priority across nodes, which a shared bottleneck needs, is not built.

@@ -114,7 +114,7 @@ otherwise missed** (`docs/reference/performance.md`). A first call of xclim wait
 | --- | --- |
 | Start it when the client connects | Rejected. Nothing tells which packages a function will use |
 | Let the executors import meanwhile | Not built. It needs a launch that precedes its own settings, and would leave xsdba at an estimated 13 s against Dask's 11 |
-| Keep its description on the client's disk | Built in f298fd17 and 6be93a6d, and removed. xclim 20 s to 12, xsdba 15 s to 6, from the second session on, but it gave wrong values |
+| Keep its description on the client's disk | Built in f298fd17 and 6be93a6d, and removed. xclim 20 s to 12, xsdba 15 s to 6, from the second client process on, but it gave wrong values |
 | Launch with the kept description, repeat the import meanwhile, and retire the launch only if both agree | Not built. It is safe, but must hold back effects, and launch again after a difference |
 
 A stale description gives a wrong value if a package's default has changed and the program assigns the former default. An entry was keyed by the

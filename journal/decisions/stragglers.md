@@ -111,8 +111,30 @@ used to set for good. Three hosts of 8 executors that share 80 MB/s, with 40 sle
 | 0.3 s | 1.5 s | 4.28, 3.52, 3.50 s | 1.61, 1.57, 1.57 s |
 | 2 s | 10 s | 7.2, 7.4 s | 6.7, 6.6 s |
 
+## Stealing reductions over scratch
+
+On 16 machines with scratch on S3, three lost 45% of their CPU time to the hypervisor. The median machine finished its 116 blocks of the climatology in 5 s, and the
+slowest in 16 s. Nothing was stolen, because only per-tile functions had a cost. Backups did not help either: they copy running tasks, and the delay was in the queue.
+
+| Option | Outcome |
+| --- | --- |
+| Grant whole blocks of any slow built-in stage | Not built. A shuffle's output would return uncompressed through the slow host, and a read of a file would miss the decoded cache |
+| Grant whole blocks that read 8 times more from scratch than they move | Chosen. Crashed tasks and backups already run whole on a peer, so the messages and the lifetimes are the same |
+| Let the thief also write the result to scratch | Not built: the writer is another stage, which needs the block under its name on the primary |
+
+The main job on 1 GB in 300 tiles, on MinIO behind 20 ms and 20 MB/s per connection. Four hosts of 2 executors, one of them stopped for 75% of the time. Single runs, whose results have the same bits:
+
+| Seconds | Climatology | Regression | Stencil | Stations | Filter | Global mean |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 7.4 | 8.1 | 15.4 | 6.0 | 13.5 | 16.2 |
+| After | 4.9 | 5.1 | 16.1 | 5.5 | 14.0 | 15.6 |
+| Tiles stolen, after | 47 | 50 | 11 | 10 | 0 | 15 |
+
+A sum on five hosts stayed equal to NumPy after an interrupt, a killed peer and a killed slow host, each late in the launch.
+
 ## What stands in the way
 
+- **Functions whose results go to scratch**, and writes to files, still wait for the slowest host: 30 s of the stencil's 70 s on those 16 machines.
 - **Processors that differ by 2.** Nothing here shortens that tail for tiles of 64 MB that compute for less than the 1.3 s that moving them takes
   at 100 MB/s. A backup that starts when the fast hosts finish ends with the original. It needs primaries in proportion to speed, which the
   probe could supply, but cached results have their only copy on the primary, so capacity would follow speed too.

@@ -73,3 +73,85 @@ A fuzzer's client crashed in netCDF4 once. That crash was not reproduced, so non
 
 9e6130d4 changes `tests/simulation/processes.py` and `node_adapter.py`, because the search for one planted bug exceeded its timeout. It only adds a
 check, which draws no random number, so every seed runs as before. No limit or workload changed.
+
+## Leases, caches, checkpoints and Slurm hosts
+
+| Test | Verdict |
+| --- | --- |
+| `test_servers_do_not_write_after_the_loss_of_the_lease` | Stricter: it compares contents instead of names, requires the error, and also runs with locks. Both cases fail if `check_ownership` is disabled. Its sleep omits a write that has passed its check, which the next test covers |
+| `test_reference_to_a_file_is_written_during_a_launch` | As strict. The launch ends only when the checkpoint exists, so 60 s is a timeout, and cannot let a later write pass. It adds three formats and the restored values. It no longer bounds the delay, which now includes the start of an interpreter. The two expected failures keep 3 s, so a slow fix would not make them pass |
+| `test_job_survives_the_failure_of_one_host` | Stricter: both old cases remain, and it adds two and a value. Under `sbatch` that value may come from the checkpoint. On Slurm 22.05, three passed and the expected one failed |
+| `test_replaced_store_is_opened_again_through_a_cache` | Its assertion is stricter, because an error no longer passes. **It did not test the validation:** its files were too young to be cached, so it passed with the comparison of versions removed. It now ages them, and fails without the comparison |
+
+## The lease in a backup of another host
+
+d18e0e71 removes the case `backup of another host` from `test_holder_of_the_lock_does_not_wait_for_a_stale_lease`. The removal is justified, but it lost coverage.
+
+| The case required | Verdict |
+| --- | --- |
+| No wait for an old lease of another host | Given up on purpose. The time of a file cannot tell a backup from a running cluster whose clock is late, which `test_lease_of_a_host_with_another_clock_is_not_taken` now checks for a skew of a day |
+| The start succeeds | Still tested, with the real wait, by `test_takeover_voids_the_descriptors_and_the_names_of_the_previous_owner`, which also compares the values |
+| The start does not wait the 30 s of a file system without locks, and leaves only its own lease | **No longer tested.** With `LEASE_SECONDS` as that timeout, all 30 tests of `test_directory_leases.py` and `test_hpc_storage.py` passed. Restored by `test_holder_of_the_lock_watches_a_stale_lease_of_another_host_for_five_seconds`, which fails with that change |
+
+The two takeover tests that now set the wait to 0 test fencing, and keep their assertions.
+
+## The pause of side effects, the simulator and the audit
+
+Each removed or changed line of these files between bf7591fc and 43280bb1 was read. The mechanisms have [their own review](review-of-effect-pauses.md).
+
+| File in `tests/` | Verdict |
+| --- | --- |
+| `simulation/test_regression_seeds.py` | As strict. Only the second run of each seed omits the pause, and it keeps the assertion. With the checker's exemption removed, seed 1152 fails in the second run and seed 1516 in the first. A join or a drain with the pause is left to the first run, which requires no counter |
+| `simulation/test_stale_effects.py` | Stricter: the overlap check compares tiles, so it also sees a subtask beside a block. `COMMIT_TIMEOUT = 0` keeps the join inside the launch, without which that test would assert nothing |
+| `known_issues/test_effects_during_demotion.py`, deleted | Fixed. `simulation/test_effect_pause.py` has the same 64 cases and assertion |
+| `unit/test_host_health.py` | Justified: the deleted case tested the removed count. Its replacement requires a demotion and a return during a loop with effects, and counts every tile |
+| `simulation/test_effect_pause.py`, new | **Its drains were too easy:** no tile took over 1 s, so two cuts always fitted in the timeout. It now has launches of 7 s, which failed in 20 of 20 seeds |
+| `simulation/test_coordinator_handover.py`, `cluster.py`, `driver_adapter.py` | Stricter: a further case, and a check of running versions after each step. The defaults draw the same random numbers |
+| `simulation/bulk.py` | As strict. It calls the method that the server calls, which also sends a heartbeat |
+| `simulation/files_adapter.py`, `capacity_support.py`, `random_stencil_programs.py`, `unit/test_read_retries.py` | Extracted functions and a changed signature, with the same values |
+| `known_issues/test_nested_scans.py`, `test_shared_rollbacks.py` | Stricter: in each, an expected failure must now pass, and a new one has the remaining case |
+| `audit/checker.py`, `workload.py` | Stricter. `LaunchCancelledError` is now an unplanned error, but only the statement that cancels a block may raise it |
+| `audit/program.py`, `statements/`, `environments.py`, `trial.py`, `campaign.py`, `test_audit_histories.py` | As strict. Each earlier schedule is still run, with the same weights. Only new profiles omit statements: `refill` has no file expression, which is a known issue, and `scratch` no durable sync |
+| `audit/schedules.py`, `injector.py` | The new schedule `checkpoints` has more prunes, and half of them are no longer killed. So it has fewer crashes per round than at first |
+| `audit/planted_bugs.py` | A skipped pause is no longer searched for under `effects_during_drains`, which still runs with the same checker. The simulator covers that case, as follows |
+
+That search showed the bug in 1 of 14 histories, and stops after 8, so it would miss it about every second time. The audit thus remains a poor detector of a skipped pause before a join or a drain.
+The same bug was planted in the simulator, in all calls of `EffectPause.admit_epoch` and then in one caller at a time. The cases are those of `test_join_and_drain_repeat_no_effect` and
+`test_no_launch_with_effects_begins_shortly_before_the_timeout_of_a_drain`.
+
+| The pause is skipped | Failed of all 80 cases | Failed of the 10 that are not marked `long` |
+| --- | --- | --- |
+| Nowhere | 0 | 0 |
+| Everywhere, as in the audit | 76 | 9 |
+| Before a join | 39 | 4 |
+| Before the first step of a drain | 70 | 9 |
+| Before the second step | 64 | 8 |
+
+## The final checkpoint, and the remaining changed lines
+
+Each other file with a removed line between bf7591fc and 3649f0e1 has a verdict above, or in the [review of the last value fixes](review-of-last-value-fixes.md).
+
+| File in `tests/` | Verdict |
+| --- | --- |
+| `integration/test_automatic_checkpoints.py`, the test of a closing cluster | Stricter: the responsive case must now pass, both cases also run with `reorder down`, and it requires the client's error and the resumed values. The interval and `driver_timeout` are unchanged. The client is now inside a launch, so an idle client in another process is no longer a case. The tests with fewer nodes than replicas displace an idle one |
+| `known_issues/test_directory_leases.py`, deleted | Fixed. Both tests are in `integration/test_directory_leases.py`, and that of the local lock is unchanged |
+| `audit/functions.py` | As strict. `append_line` also records its tile, and by default does no further work |
+| `integration/test_debugging.py`, `test_constant_series.py`, `optional_packages/test_raster_masks.py` | Stricter: only `xfail` and `long` marks were removed |
+| `integration/stores/test_paged_listings.py` | As strict. Only an import changed |
+
+That test of the close missed four defects of 633d78ef. Each is fixed, and the first three have a test.
+
+| Defect | Fix |
+| --- | --- |
+| A displaced client that stalled just before its manifest made its older values the latest checkpoint, even after the next cluster had written one. Only a prune fenced it | An automatic write creates no manifest if another has appeared since its start. A write by tasks then starts again, which fails in a displaced client. One that needs no task or read could still succeed in a suspended client that has not yet received its rejection |
+| With fewer nodes than replicas, the final write was skipped, and `reorder down` exited with status 0. After a failed write, `close()` only logged | The last driver writes the committed names without tasks. If that fails, as after the loss of a block, `close()` raises and `reorder down` exits with status 1. No driver can attach without a node, so that case only warns |
+| A client in the closing process that had failed prevented the standby's final write | The standby writes |
+| `reorder down` skipped the write silently if an election took over 3 s | It waits for `--timeout`, and then reports the failure |
+
+| Trial on a `LocalCluster` | Result |
+| --- | --- |
+| `reorder down` with a live client, with and without data directories | The same status, errors, names and recovered arrays as at bf7591fc. With `checkpoint=` too |
+| Two nodes wait to join behind a launch with effects of 7 s, and all three members get SIGTERM | The launch finished, and the stored array was intact on the two new nodes |
+| 150 returned `UnicodeDecodeError`s of 2 MB, and `find_failures` for a `SyntaxError` of 600 kB | The types and messages were kept, and a use of an omitted value raised |
+| A delayed call with an effect loads or changes a lazy, cached or loaded netCDF dataset | The three loads passed, and the three changes raised |
+| Six alternating rechunks of 50 MB on two nodes of 256 MiB | Equal to NumPy |

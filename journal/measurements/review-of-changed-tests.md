@@ -121,7 +121,7 @@ servers or kernels also ran with random delays between their lines, of up to 1.2
 
 ## From 1640686 to 623321b
 
-Reviewed by the tester of the last fixes, who wrote none of them.
+This review was independent of the changes.
 
 | Test | Change | Verdict |
 | --- | --- | --- |

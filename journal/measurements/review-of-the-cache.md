@@ -36,7 +36,7 @@ No run gave a wrong value.
 
 - **One hang,** with seed 3043 and the modified store, in deferred mode. A node was killed after a stencil of a cached rechunk was submitted,
   and the next read waited for the earlier launches to retire. Driver and nodes were idle, and the nodes logged no error. The same seed
-  passed about 60 times with other faults, as did 566 runs that varied only the time of a kill in such programs.
+  passed about 60 times with other faults, as did 566 runs that varied only the time of a kill in such programs. The suspicion below [proved right](../bugs/replay-frees-cache-in-use.md).
 - **Suspected, and not shown.** `prepare_dispatch` checks the consumer of a plan's reads, but not of its fills. A full replay could then fill
   a result that a later launch frees. In three attempts the filling launch was never replayed, so the code is unchanged.
 - **Seed 2006** with `--real-memory` raises `ClusterMemoryError` in its last read, as it does at 49ff846a.

@@ -108,8 +108,34 @@ Each figure covers the selection and `np.asarray`. Reads are the bytes of the no
 | The same over that Zarr array | 7,556 MiB | 1,125 MiB | 22.8 | 5.6 | 8.4 | 2.5 |
 | Zarr, chunks of 20 maps | 660 MiB | 659 MiB | 0.3 | 0.4 | 0.26 | 0.26 |
 
-The rolling mean also reads its halos. The run on 16 machines has not been repeated. In the job's step times, this read has moved from after the job into the step `stations`.
+The rolling mean also reads its halos. In the job's step times, this read has moved from after the job into the step `stations`.
 A selection from a file is still read in the order of its index if a slice, a reduction or a writer consumes it.
+
+On 16 machines that step then took 66 s, with 4 of 64 executors busy. `get_read_grid` assumed that a selection has as many points per chunk as the chunk has
+elements, 576. The planner therefore took the stage for an amplified read, and put a buffer before it with one task per 576 points. Four local executors had hidden that.
+The grid of sorted points now follows their chunks.
+
+Float32 of shape (1000, 360, 720) in 450 tiles on MinIO, behind 20 ms and 50 MB/s per connection, with 8 executors. A sum over all tiles takes 4.2 s. Single runs, equal to NumPy:
+
+| Sites | Tasks that read, before | After | Seconds before | After |
+| --- | --- | --- | --- | --- |
+| 500 | 1 | 31 | 25.0 | 3.1 |
+| 2,000 | 4 | 148 | 11.4 | 4.4 |
+| 20,000 | 14 | 225 | 6.3 | 4.4 |
+
+About 5,000 random selections from scratch and files were then compared with NumPy, in both modes and with a capacity of 23 or 83 KB. They had empty, repeated, negative,
+sorted and distributed indices, views before them and reductions after them. No value was wrong, and all 643 indices out of bounds raised NumPy's message at their line.
+
+- A sum or sort of a selection of no points raised `ValueError` in the cache's planner. That is fixed.
+- Five selections of 400 points raised `ClusterMemoryError` for temporaries near or above the capacity, as they did before the change of the grid.
+- `np.unique` of distinct values is slow far beyond the capacity, also without a selection: 2 s at 4 times the capacity, 12 s at 8 times, and over 40 s at 17 times. The cost is [quadratic](review-of-listings.md#unique-far-beyond-the-capacity).
+
+## The global mean with small tiles
+
+On 16 machines with tiles of 24 by 24, the global mean received 54 GB, which is two passes of the compressed array. The partial states of the count have 8 bytes per 24 values,
+or 8.3% of the array, above the limit of 6% for a [shared pass](../decisions/shared-scans.md). A higher limit would not help: the states of both reductions have 6.2 GB,
+and the nodes had 7.5 GB for blocks. The count therefore runs as one or two long tasks per executor, which have all started before one can be stolen.
+The time in which cores "wait for inputs", there and in the shuffle, is mostly the wait for the slowest machines at the end of a stage.
 
 ## Planning for 30 TB
 

@@ -33,7 +33,7 @@ the six nodes there. That happened during release 0.2's first job, which took 96
 
 ## Results at 9420b86
 
-An asterisk marks a figure of release 0.2 from an earlier series, not from the same machines in the same session. A dash means not
+An asterisk marks a figure of release 0.2 from an earlier series, not from the same runs on the same machines. A dash means not
 measured, or not applicable.
 
 | | Target | Release 0.2 | Now | First run; worst later run | Best peer | Result |

@@ -40,6 +40,7 @@ from .deploy.batch.cluster import PBSCluster as PBSCluster
 from .deploy.batch.cluster import SlurmCluster as SlurmCluster
 from .deploy.local import LocalCluster as LocalCluster
 from .driver.frontend.faults import Fault as Fault
+from .driver.frontend.handles import DeferredHandle as DeferredHandle
 from .driver.frontend.item_mapping import map as map
 from .errors import ClusterError as ClusterError
 from .errors import ClusterMemoryError as ClusterMemoryError
@@ -56,5 +57,7 @@ from .errors import SourceChangedError as SourceChangedError
 from .errors import UnrepeatableResultError as UnrepeatableResultError
 from .files.zarr_arrays import from_zarr as from_zarr
 from .files.zarr_arrays import to_zarr as to_zarr
+from .read_only.client import ReadOnlyClient as ReadOnlyClient
+from .read_only.published_array import PublishedArray as PublishedArray
 from .user_code.classification import declare_irreproducible as declare_irreproducible
 from .xarray.checkpoints import restore as restore

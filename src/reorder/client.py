@@ -11,7 +11,7 @@ from contextlib import ExitStack
 from functools import cached_property, partial, reduce
 from pathlib import Path
 from types import TracebackType
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Any, Literal, Self, overload
 
 import numpy as np
 
@@ -28,13 +28,13 @@ from reorder.deploy.batch.client_checks import (
     is_unscaled_batch_cluster,
     wait_for_batch_nodes,
 )
-from reorder.deploy.checkpointing import STANDBY_DRIVER_PREFIX
 from reorder.deploy.local import LocalCluster
 from reorder.driver.backend import ThreadBackend
 from reorder.driver.frontend import faults
 from reorder.driver.frontend.arguments import PassedArray, list_passed_arrays
 from reorder.driver.frontend.deferred import DeferredBlock
 from reorder.driver.frontend.faults import Fault
+from reorder.driver.frontend.handles import NonblockingBlock
 from reorder.driver.frontend.inventory import ArrayRecord, list_arrays
 from reorder.driver.frontend.process_exit import close_at_exit, is_notebook_kernel
 from reorder.driver.frontend.session import (
@@ -61,7 +61,9 @@ from reorder.notebook.variable_files import VariableDirectory
 from reorder.primitives.expressions import Expression, Source
 from reorder.primitives.payload import Payload
 from reorder.primitives.tiling import make_single_tile
+from reorder.protocol.coordination import STANDBY_DRIVER_PREFIX
 from reorder.protocol.version import encode_dtype
+from reorder.read_only.client import ReadOnlyClient
 from reorder.transport.credentials import read_connection_file
 
 if TYPE_CHECKING:
@@ -174,6 +176,8 @@ class Client:
             )
             job_monitor = JobMonitor(self.address, self._connection, session.channel, session.waiter)
             session.waiter.check_cluster = job_monitor.check_jobs
+            resources.callback(job_monitor.stop_thread)
+            job_monitor.start_thread(session)
             backend.post_call(self._history.attach_to_core, backend.core)
             if self._settings.runahead:
                 session.runahead = RunaheadController(session)
@@ -504,13 +508,36 @@ class Client:
         return render_session(self.session, self.address, lambda: self.dashboard_link)
 
 
-def connect(address: str | os.PathLike[str] | None = None, mode: Mode = "precise", **options: Any) -> Client:
+@overload
+def connect(
+    address: str | os.PathLike[str] | None = None,
+    mode: Mode = "precise",
+    *,
+    read_only: Literal[False] = False,
+    **options: Any,
+) -> Client: ...
+@overload
+def connect(
+    address: str | os.PathLike[str], mode: Mode = "precise", *, read_only: Literal[True], **options: Any
+) -> ReadOnlyClient: ...
+def connect(
+    address: str | os.PathLike[str] | None = None,
+    mode: Mode = "precise",
+    *,
+    read_only: bool = False,
+    **options: Any,
+) -> Client | ReadOnlyClient:
     """Connect to the cluster whose connection file is at address, or start a local cluster if there is none.
 
     options are the fields of reorder.driver.settings.Settings. If this process is already connected to that
-    cluster, return the same client, with its arrays.
+    cluster, return the same client, with its arrays. With read_only, return a client that only downloads
+    published arrays, beside the one that launches.
     """
     settings = Settings(mode, **options)
+    if read_only:
+        if address is None:
+            raise ValueError("read_only=True needs address, the connection file of a running cluster")
+        return ReadOnlyClient(address, settings)
     connection = None if address is None else read_connection_file(Path(address).expanduser())
     for client in reversed(_open_clients):
         is_same_cluster = (
@@ -529,9 +556,13 @@ def get_fault(error: BaseException | None = None) -> Fault:
     return get_session().faults.get_latest_fault()
 
 
-def deferred() -> DeferredBlock:
+def deferred(*, wait: bool = True) -> DeferredBlock:
     """Do not wait for fallible launches inside the block. Their errors arrive at the next sync point.
 
     Leaving the block is a sync point. If the body raises, an error of an earlier launch takes precedence.
+    With wait=False, leaving it does not wait, and `as` binds a DeferredHandle of its launches. Until they
+    have finished, a read of a stored array waits only for the launches that write that array.
     """
-    return DeferredBlock(lambda: get_session().leave_deferred_block)
+    return (
+        DeferredBlock(lambda: get_session().leave_deferred_block) if wait else NonblockingBlock(get_session)
+    )

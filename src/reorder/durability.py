@@ -8,6 +8,18 @@ from pathlib import Path
 
 LOCK_FILE_NAME = "process.lock"
 
+ownership_checks: list[Callable[[], None]] = []
+"""In a server, kills the process if another cluster has taken over its data directory."""
+
+
+def check_ownership() -> None:
+    """Call this before a change of the data directory, and again before its acknowledgement.
+
+    The descriptors and the names that the change uses must exist before the call. See deploy.fencing.
+    """
+    for check in ownership_checks:
+        check()
+
 
 def sync_path(path: str | os.PathLike[str]) -> None:
     """Make the contents of a file, or the entries of a directory, durable."""
@@ -33,7 +45,7 @@ def sync_ancestors(path: str | os.PathLike[str]) -> None:
             sync_path(directory)
 
 
-def _read_lock_times(directory: Path) -> tuple[int, int] | None:
+def read_lock_times(directory: Path) -> tuple[int, int] | None:
     """This must not open the lock file: closing any descriptor of it releases the lock of this process."""
     try:
         status = (directory / LOCK_FILE_NAME).stat()
@@ -48,14 +60,14 @@ def make_descriptor_check(directory: Path, descriptor: int) -> Callable[[], None
     A remount can change st_dev and st_ino. The times of the lock file then identify the directory: each
     server writes that file when it starts, and a copy of it has another st_ctime_ns.
     """
-    initial_status, lock_times = os.fstat(descriptor), _read_lock_times(directory)
+    initial_status, lock_times = os.fstat(descriptor), read_lock_times(directory)
 
     def check_directory() -> None:
         status = directory.stat()
         if status.st_dev == initial_status.st_dev:
             is_same = status.st_ino == initial_status.st_ino
         else:
-            is_same = lock_times is not None and _read_lock_times(directory) == lock_times
+            is_same = lock_times is not None and read_lock_times(directory) == lock_times
         if not is_same:
             raise OSError(errno.ESTALE, f"directory={directory} was replaced after this server started")
 
@@ -63,6 +75,12 @@ def make_descriptor_check(directory: Path, descriptor: int) -> Callable[[], None
 
 
 def make_directory_check(directory: Path) -> Callable[[], None]:
-    """Call make_descriptor_check for the present directory. Its descriptor stays open until the exit."""
+    """Combine check_ownership with make_descriptor_check. The descriptor stays open until the exit."""
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    return make_descriptor_check(directory.resolve(), os.open(directory, os.O_PATH))
+    check_descriptor = make_descriptor_check(directory.resolve(), os.open(directory, os.O_PATH))
+
+    def check_directory() -> None:
+        check_ownership()
+        check_descriptor()
+
+    return check_directory

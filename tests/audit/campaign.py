@@ -8,6 +8,7 @@ import argparse
 import contextlib
 import itertools
 import multiprocessing
+import os
 import random
 import shutil
 import sys
@@ -16,14 +17,16 @@ import time
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
+from tests.audit import planted_bugs
 from tests.audit.checker import Report, Tolerance, add_checker_arguments, check_history, print_report
 from tests.audit.driver_process import DriverProcess, HangError
 from tests.audit.history import HistoryWriter, read_history
 from tests.audit.profiles import PROFILES
-from tests.audit.schedules import SCHEDULES
+from tests.audit.schedules import LARGE_SCALE_SCHEDULES, SCHEDULES
 from tests.audit.trial import run_trial
 
 MODES = ("precise", "deferred")
+MAX_SEARCH_TRIALS = 8
 
 
 def run_local_trial(output_directory, schedule_name, mode, has_hosts, seed, duration):
@@ -33,9 +36,53 @@ def run_local_trial(output_directory, schedule_name, mode, has_hosts, seed, dura
     return directory, report
 
 
-def run_local_campaign(arguments):
+def search_planted_bug(output_directory, bug_name, duration):
+    """Return a line about the first history that shows the bug, or None. Call this in a new process."""
+    os.environ[planted_bugs.VARIABLE_NAME] = bug_name
+    schedule_name, mode = (planted_bugs.PLANTED_BUGS | planted_bugs.SLOW_PLANTED_BUGS)[bug_name]
+    (output_directory := output_directory / bug_name).mkdir()
+    for seed in range(MAX_SEARCH_TRIALS):
+        directory, report = run_local_trial(output_directory, schedule_name, mode, False, seed, duration)
+        if report.violations:
+            return f"found in history {seed + 1}: {report.violations[0].splitlines()[0][:150]}"
+        shutil.rmtree(directory)
+    return None
+
+
+def search_planted_bugs(arguments):
+    """Return whether every bug was found."""
+    names = arguments.planted_bugs or [*planted_bugs.PLANTED_BUGS, *planted_bugs.SLOW_PLANTED_BUGS]
+    context, is_complete = multiprocessing.get_context("spawn"), True
+    with ProcessPoolExecutor(arguments.jobs, context, max_tasks_per_child=1) as pool:
+        futures = {
+            pool.submit(search_planted_bug, arguments.output, name, arguments.duration): name
+            for name in names
+        }
+        for future in as_completed(futures):
+            print(f"{futures[future]}: {future.result() or 'NOT FOUND'}", flush=True)
+            is_complete &= future.result() is not None
+    return is_complete
+
+
+def list_trials(arguments):
+    """Return (seed, mode, has_hosts, schedule name) tuples."""
     seeds = range(arguments.seed, arguments.seed + arguments.repeats)
-    trials = itertools.product(seeds, arguments.modes, (False, True), arguments.schedules)
+    if not arguments.sample:
+        return list(itertools.product(seeds, arguments.modes, (False, True), arguments.schedules))
+    generator = random.Random(arguments.seed)
+    trials = [
+        (seed, mode, generator.random() < 0.5, name)
+        for seed in seeds
+        for name in arguments.schedules
+        for mode in (
+            arguments.modes if name in LARGE_SCALE_SCHEDULES else [generator.choice(arguments.modes)]
+        )
+    ]
+    return sorted(trials, key=lambda trial: trial[3] not in LARGE_SCALE_SCHEDULES)
+
+
+def run_local_campaign(arguments):
+    trials = list_trials(arguments)
     context = multiprocessing.get_context("spawn")
     with ProcessPoolExecutor(arguments.jobs, context, max_tasks_per_child=1) as pool:
         futures = [
@@ -87,6 +134,12 @@ def parse_arguments():
     local.add_argument("--schedules", nargs="+", choices=SCHEDULES, default=list(SCHEDULES))
     local.add_argument("--repeats", type=int, default=1, help="seeds per schedule, mode and host labelling")
     local.add_argument("--jobs", type=int, default=2, help="concurrent clusters, of about 2.5 cores each")
+    local.add_argument(
+        "--sample",
+        action="store_true",
+        help="one random host labelling, and one random mode except for the large-scale schedules",
+    )
+    local.add_argument("--planted-bugs", nargs="*", help="search for these planted bugs, or for all, instead")
     remote = parser.add_argument_group("an existing cluster")
     remote.add_argument("--address", type=lambda path: Path(path).absolute(), help="connection file")
     remote.add_argument("--size", type=int, default=800, help="array rows and columns; a multiple of 100")
@@ -102,6 +155,8 @@ def run_campaign():
     arguments = parse_arguments()
     arguments.output = (arguments.output or Path(tempfile.mkdtemp(prefix="reorder-audit-"))).absolute()
     arguments.output.mkdir(parents=True, exist_ok=True)
+    if arguments.planted_bugs is not None:
+        sys.exit(not search_planted_bugs(arguments))
     if arguments.address:
         results = (run_remote_trial(arguments, mode) for mode in arguments.modes)
     else:

@@ -10,11 +10,18 @@ from collections import Counter, deque
 from dataclasses import dataclass, field
 
 from tests.audit.history import read_history
-from tests.audit.model import UNKNOWN, Model
+from tests.audit.model import UNKNOWN, Model, State
+from tests.audit.publications import PublicationLog
 from tests.audit.statements.builder import FILENAME, Statement
 
 DEFAULT_WINDOW = {"max_window_launches": 4096, "max_window_tasks": 1_048_576}
-UNPLANNED_ERRORS = ("KeyboardInterrupt", "SourceChangedError")
+UNPLANNED_ERRORS = ("KeyboardInterrupt", "SourceChangedError", "LaunchCancelledError")
+WORKLOAD_FILENAME = "tests/audit/workload.py"
+SNAPSHOT_LINENO = 0
+"""Stands for the launches of the snapshot that starts a segment, which precede each of its lines."""
+STORE_PREFIXES = ("to_zarr:", "checkpoint:")
+FAULTS_WITHOUT_REPETITION = {"throttle_host", "demote_host", "replace_drained_node"}
+"""In a history with no others, no effect happens twice."""
 
 
 class Tolerance(enum.IntEnum):
@@ -57,12 +64,27 @@ def collect_noise_samples(events):
     return samples
 
 
+def is_unplanned(error):
+    return error["is_cluster_error"] or error["type"] in UNPLANNED_ERRORS
+
+
+def get_rollback_lineno(event):
+    """Return the first line of the segment that the error of event squashes, or None."""
+    filename = event["error"].get("filename", "")
+    if filename == FILENAME:
+        return event["error"]["lineno"]
+    # An error during a snapshot names a launch of that snapshot, which follows the whole segment.
+    if filename.endswith(WORKLOAD_FILENAME) and not event.get("is_in_snapshot"):
+        return SNAPSHOT_LINENO
+    return None
+
+
 def matches_state(state, values, is_store=False):
-    """Compare either the Zarr stores or everything else."""
+    """Compare either the Zarr stores and checkpoints or everything else."""
     return all(
         any(digest == UNKNOWN or value.get("digest", digest) == digest for value in values.get(key, []))
         for key, digest in state.digests.items()
-        if str(key).startswith("to_zarr:") == is_store
+        if str(key).startswith(STORE_PREFIXES) == is_store
     )
 
 
@@ -80,7 +102,16 @@ class Checker:
         self.is_deferred = False
         self.effect_linenos = set()
         self.applied_effect_linenos = set()
+        self.effect_counts = Counter()
+        self.fault_kinds = set()
+        self.kill_times = []
+        self.failure_start_time = math.inf
         self.interrupt_count = 0
+        self.publication_log = PublicationLog()
+        self.downloads = []
+        self.send_time = -math.inf
+        self.is_new_allocation = False
+        self.snapshot_digests = {}  # Of the arrays and registers in the previous snapshot.
         self.start_segment({})
 
     def start_segment(self, registers):
@@ -91,6 +122,8 @@ class Checker:
         self.expected_output = []  # Statements that print, in program order.
         self.output = []
         self.is_closing = False
+        self.block_end_lineno = 0
+        self.shown_lineno = 0  # The last write that a bypassing read has shown.
         self.written_lineno = 0  # The last file writer that returned.
         self.kept_lineno = None  # After an unplanned error, the last line that had returned.
         self.rollback_lineno = math.inf  # The least line that a fault has named since then.
@@ -100,12 +133,16 @@ class Checker:
             self.expected_output.append(statement)
         if statement.kind == "effect":
             self.applied_effect_linenos.add(statement.lineno)
-        return self.model.apply_statement(statement)
+        expected_digest = self.model.apply_statement(statement)
+        if statement.kind == "publish":
+            self.publication_log.add_publication(self.model.digests, statement.target, self.send_time)
+        return expected_digest
 
     def check_session(self, event):
         self.window = DEFAULT_WINDOW | event["options"]
         self.report.counts["sessions"] += 1
         self.accumulate_statistics()
+        self.model.external_keys = {key for key in self.model.external_keys if isinstance(key, str)}
         self.kept_lineno, self.rollback_lineno = None, math.inf
         # The previous driver may have run any statement up to the first one that flushes the history.
         while self.unreturned and not self.pending_failure and not self.unreturned[0].error:
@@ -118,6 +155,7 @@ class Checker:
     def check_send(self, event):
         self.unreturned = deque(Statement(**fields) for fields in event["statements"])
         self.is_deferred = event["is_deferred"]
+        self.send_time = event.get("time", self.send_time)
 
     def check_return(self, event):
         statement, error = self.unreturned.popleft(), event.get("error")
@@ -130,8 +168,15 @@ class Checker:
         if stall > self.stall_timeout:
             self.report.violations.append(f"stall: {location} took {stall:.1f} s")
         if statement.error and not self.pending_failure:
-            self.pending_failure = statement
-        if error and (error["is_cluster_error"] or error["type"] in UNPLANNED_ERRORS):
+            self.pending_failure, self.failure_start_time = statement, event["start_time"]
+        if error and self.pending_failure and self.pending_failure.kind == "mass_failure":
+            is_overlapping = any(self.failure_start_time <= time <= event["time"] for time in self.kill_times)
+            self.report.counts["mass_failures_during_a_crash"] += is_overlapping
+        if statement.kind == "leave_nonblocking_block":
+            self.block_end_lineno = statement.lineno
+        if error:
+            self.check_error_location(statement, error, location)
+        if error and is_unplanned(error):
             self.kept_lineno = self.model.states[-1].lineno
             if self.pending_failure is statement:
                 self.pending_failure = None
@@ -142,6 +187,13 @@ class Checker:
             self.unreturned.clear()
         elif error:
             self.check_task_error(error, location)
+        elif statement.shown_lineno is not None:
+            self.report.counts[
+                "reads_bypassing_a_failure" if self.pending_failure else "bypassing_reads"
+            ] += 1
+            self.check_value(self.apply_statement(statement), event["result"], location)
+            self.shown_lineno = max(self.shown_lineno, statement.shown_lineno)
+            self.model.mark_observed(statement.shown_lineno)
         elif self.pending_failure:
             if not self.is_deferred:
                 raise ViolationError("P1", f"{location} did not raise {statement.error}")
@@ -150,10 +202,24 @@ class Checker:
                 raise ViolationError("P8", f"{location} did not raise the error of line {lineno}")
         else:
             self.check_value(self.apply_statement(statement), event["result"], location)
-            self.record_success(statement)
+            self.record_success(statement, event["time"])
+        self.send_time = event["time"]
 
-    def record_success(self, statement):
-        if statement.is_sync_point or (statement.kind == "effect" and not self.is_deferred):
+    def check_error_location(self, statement, error, location):
+        """Check the statements that must not raise some errors, whatever the tolerance."""
+        if statement.kind == "refillable_read" and error["type"] == "DataLostError":
+            raise ViolationError("refill", f"{location} reads a checkpoint or scratch\n{error['traceback']}")
+        if error["type"] == "LaunchCancelledError":
+            if statement.kind != "cancel_block" or error["lineno"] <= self.shown_lineno:
+                message = f"{location} raised after a read of line {self.shown_lineno}\n{error['traceback']}"
+                raise ViolationError("block", message)
+        elif statement.shown_lineno is not None and not is_unplanned(error):
+            raise ViolationError("block", f"{location} did not bypass the block\n{error['traceback']}")
+
+    def record_success(self, statement, return_time):
+        if statement.is_partial_sync:
+            self.model.mark_observed(self.block_end_lineno)
+        elif statement.is_sync_point or (statement.kind == "effect" and not self.is_deferred):
             self.check_effects_happened()
             self.model.mark_observed(statement.lineno)
         commits_before_return = statement.kind in ("effect", "user_file_read") and not self.is_deferred
@@ -161,7 +227,14 @@ class Checker:
             self.model.mark_committed(statement.lineno)
         if statement.kind == "durable_sync":
             self.model.mark_durable()
-        if statement.kind == "to_zarr":
+            self.publication_log.checkpoint_time = return_time  # As in a batch job with checkpoint=url.
+        if statement.kind == "publish":
+            self.publication_log.publications[-1].commit_time = return_time
+        if statement.kind == "checkpoint":
+            self.model.mark_checkpointed()
+        if statement.is_in_scratch:
+            self.model.external_keys.add(self.model.keys.get(statement.target, statement.target))
+        if statement.kind in ("to_zarr", "checkpoint"):
             self.written_lineno = statement.lineno
 
     def check_value(self, expected_digest, result, location):
@@ -193,16 +266,18 @@ class Checker:
     def check_retry(self, event):
         """Check an error after which the workload records a snapshot."""
         error = event["error"]
-        if error.get("filename") == FILENAME:
-            self.rollback_lineno = min(self.rollback_lineno, error["lineno"])
+        if (rollback_lineno := get_rollback_lineno(event)) is not None:
+            self.rollback_lineno = min(self.rollback_lineno, rollback_lineno)
             if self.pending_failure and error["type"] != self.pending_failure.error["type"]:
                 # An interrupt of the failure's own rollback does not report it: the next operation must.
                 is_interrupt = error["type"] == "KeyboardInterrupt"
-                if error["lineno"] + is_interrupt <= self.pending_failure.lineno:
+                if rollback_lineno + is_interrupt <= self.pending_failure.lineno:
                     self.pending_failure = None
         statements = self.model.get_uncommitted_statements()
         if error["type"] == "KeyboardInterrupt" and self.interrupt_count:
             self.report.counts["interrupted_statements"] += 1
+        elif error["type"] == "LaunchCancelledError":
+            self.report.counts["cancelled_blocks"] += 1
         elif error["type"] == "SourceChangedError":
             self.report.counts["changed_sources"] += 1
             linenos = [statement.lineno for statement in statements if statement.reads_changing_file]
@@ -224,6 +299,7 @@ class Checker:
 
     def check_effect(self, event):
         self.effect_linenos.add(event["lineno"])
+        self.effect_counts[event["lineno"], event["tile"]] += 1
 
     def check_effects_happened(self):
         linenos = self.applied_effect_linenos & {state.lineno for state in self.model.states[1:]}
@@ -263,6 +339,10 @@ class Checker:
             if self.rollback_lineno < math.inf:
                 raise ViolationError("P2", f"a fault named the later line {self.rollback_lineno}: {message}")
             raise ViolationError("P8", message)
+        if self.rollback_lineno == SNAPSHOT_LINENO:
+            if states[0].lineno > SNAPSHOT_LINENO:
+                raise ViolationError("P4", f"the committed line {states[0].lineno} was rolled back")
+            return [State(SNAPSHOT_LINENO, self.snapshot_digests)]
         if self.rollback_lineno > states[-1].lineno:
             return [state for state in states if state.lineno >= self.kept_lineno]
         if self.rollback_lineno <= states[0].lineno and not states[0].statement.has_two_writes:
@@ -284,7 +364,28 @@ class Checker:
             values.setdefault(key, []).append(value)
         self.check_segment_output()
         self.check_stores(values)
+        registers = {key: values[key][0].get("digest", UNKNOWN) for key in values if isinstance(key, str)}
+        if self.is_new_allocation:
+            self.check_resumed_names(values, registers)
+        else:
+            self.check_arrays(values)
+        self.publication_log.add_publication(registers, None, event["time"], event["time"])
+        self.snapshot_digests = {key: values[key][0].get("digest", UNKNOWN) for key in values}
+        self.start_segment(registers)
+
+    def check_resumed_names(self, values, registers):
+        digests = {
+            key: values[key][0].get("digest", "lost") for key in registers if key.startswith("publish:")
+        }
+        if message := self.publication_log.find_resumption_violation(digests):
+            raise ViolationError("allocation", message)
+        self.report.counts["resumed_allocations"] += 1
+        self.publication_log, self.is_new_allocation = PublicationLog(digests), False
+
+    def check_arrays(self, values):
         states = self.get_possible_states()
+        if self.rollback_lineno == SNAPSHOT_LINENO and (linenos := values.keys() & self.model.keys.values()):
+            raise ViolationError("P2", f"the arrays of the squashed lines {linenos} were not discarded")
         if self.is_closing and not self.model.is_durable:
             for state in states:
                 state.digests = {key: value for key, value in state.digests.items() if isinstance(key, str)}
@@ -298,13 +399,14 @@ class Checker:
             )
         lost_keys = {key for key in state.digests if all("lost" in value for value in values.get(key, [{}]))}
         self.report.counts.update(snapshots=bool(state.digests), lost_arrays=len(lost_keys))
+        if external_keys := lost_keys & self.model.external_keys:
+            raise ViolationError("refill", f"{external_keys} are lost, and are in a checkpoint or in scratch")
+        if self.tolerance >= Tolerance.VOLATILE_LOSS:
+            self.report.counts["external_arrays_read"] += len(self.model.external_keys & {*state.digests})
         if self.tolerance == Tolerance.VOLATILE_LOSS and not self.model.is_durable:
             lost_keys = set()
         if lost_keys and self.tolerance < Tolerance.LOSS:
             raise ViolationError("P4", f"the committed arrays {lost_keys} are lost")
-        self.start_segment(
-            {key: values[key][0].get("digest", UNKNOWN) for key in values if isinstance(key, str)}
-        )
 
     def check_statistics(self, event):
         self.statistics = values = event["values"]
@@ -337,6 +439,7 @@ class Checker:
             "chains_undone",
             "cache_hits",
             "cache_evictions",
+            "refills",
         ):
             self.report.counts[name] += self.statistics.get(name, 0)
         self.report.counts["tiles_recomputed"] += sum(self.statistics.get("tiles_recomputed", {}).values())
@@ -345,6 +448,23 @@ class Checker:
     def check_fault(self, event):
         self.report.counts[f"fault.{event['kind']}"] += 1
         self.interrupt_count += event["kind"] == "interrupt_driver"
+        self.fault_kinds.add(event["kind"])
+        if event["kind"] in ("kill_node", "kill_host", "kill_rack"):
+            self.kill_times.append(event["time"])
+
+    def check_allocation(self, event):
+        """Every process and disk is gone. What was published by checkpoint_time must be resumed."""
+        log, self.is_new_allocation = self.publication_log, True
+        log.checkpoint_time = max(log.checkpoint_time, event["checkpoint_time"])
+
+    def check_download(self, event):
+        """The driver's record of a concurrent publish can follow, so check_end checks it."""
+        self.downloads.append(event)
+
+    def check_scratch(self, event):
+        self.report.counts["scratch_collections"] += 1
+        if event["paths"]:
+            raise ViolationError("scratch", f"no array is live, but {event['paths']} remain")
 
     def check_closing(self, event):
         self.is_closing = True
@@ -360,6 +480,18 @@ class Checker:
         self.check_segment_output()
         if squashed_linenos := self.effect_linenos - self.applied_effect_linenos:
             raise ViolationError("effect", f"the squashed lines {squashed_linenos} wrote to a file")
+        repeated_effects = [key for key, count in self.effect_counts.items() if count > 1]
+        if self.fault_kinds <= FAULTS_WITHOUT_REPETITION:
+            self.report.counts["unrepeated_effects"] += len(self.effect_counts) - len(repeated_effects)
+            if repeated_effects:
+                raise ViolationError("effect", f"nothing crashed, but {repeated_effects} ran twice")
+        for event in self.downloads:
+            self.report.counts[f"download.{event.get('error', {}).get('type', 'verified')}"] += 1
+            may_fail, may_be_resumed = self.tolerance > Tolerance.NONE, self.tolerance == Tolerance.LOSS
+            if message := self.publication_log.find_read_violation(event, may_fail, may_be_resumed):
+                raise ViolationError("reader", message)
+            if event["time"] - event["start_time"] > self.stall_timeout:
+                raise ViolationError("stall", f"a download took too long: {event}")
         if not self.is_closing:
             raise ViolationError("hang", "the last session did not finish")
 

@@ -1,19 +1,38 @@
 """The clusters on which trials run. Each opener yields a cluster and the location of the Zarr store."""
 
 import contextlib
+import functools
 import logging
 import os
+import random
 import signal
 import sys
 import threading
+import time
 from unittest.mock import patch
 
 import reorder as ro
 from benchmarks.harness.faults import enter_private_network
 from benchmarks.harness.routed_network import open_routed_cluster
+from reorder.deploy import local_servers
 from tests.audit.functions import PACKAGE_DIRECTORY_NAME
 
 BUCKET_NAME = "audit"
+AUTOMATIC_CHECKPOINT_NAME = "automatic-checkpoints"
+
+
+def start_cluster(schedule, directory, has_hosts, seed, node_count, **options):
+    options["hosts"] = min(3, node_count) if has_hosts or schedule.requires_hosts else None
+    if schedule.has_automatic_checkpoints:
+        options = {"checkpoint": directory / AUTOMATIC_CHECKPOINT_NAME, "checkpoint_interval": 1, **options}
+    return ro.LocalCluster(
+        node_count,
+        schedule.memory_limit,
+        disk_limit="2GiB",
+        executors_per_node=1 + seed % 2,
+        preload=["tests.audit.planted_bugs"],
+        **options | schedule.cluster_options,
+    )
 
 
 @contextlib.contextmanager
@@ -21,16 +40,43 @@ def open_local_cluster(schedule, directory, has_hosts, seed):
     (directory / PACKAGE_DIRECTORY_NAME).mkdir()
     with (
         patch.object(sys, "path", [*sys.path, str(directory / PACKAGE_DIRECTORY_NAME)]),
-        ro.LocalCluster(
-            schedule.nodes,
-            schedule.memory_limit,
-            disk_limit="2GiB",
-            executors_per_node=1 + seed % 2,
-            hosts=min(3, schedule.nodes) if has_hosts or schedule.requires_hosts else None,
-            preload=["tests.audit.planted_bugs"],
-        ) as cluster,
+        start_cluster(schedule, directory, has_hosts, seed, schedule.nodes) as cluster,
     ):
         yield cluster, directory
+
+
+class AllocationSequence:
+    """One LocalCluster after another. Their nodes report a batch job, and share only a checkpoint URL."""
+
+    def __init__(self, schedule, directory, has_hosts, seed):
+        self.start_cluster = functools.partial(start_cluster, schedule, directory, has_hosts, seed)
+        self.random, self.job_number, self.endings = random.Random(seed), seed, schedule.allocation_endings
+        self.start_allocation(schedule.nodes)
+
+    def __getattr__(self, name):
+        return getattr(self.cluster, name)
+
+    def start_allocation(self, node_count):
+        """Unless it is to crash, its interval is so long that only its end causes a checkpoint."""
+        self.job_number += 1
+        self.ending = self.endings[self.job_number % len(self.endings)]
+        self.end_time = time.time() + self.random.uniform(18, 22) if self.ending == "wall_time" else None
+        make_config = functools.partial(
+            local_servers.NodeConfig, job_id=str(self.job_number), job_end_time=self.end_time
+        )
+        with patch.object(local_servers, "NodeConfig", make_config):
+            self.cluster = self.start_cluster(
+                node_count, checkpoint_interval=0.5 if self.ending == "crash" else 600
+            )
+
+
+@contextlib.contextmanager
+def open_allocations(schedule, directory, has_hosts, seed):
+    allocations = AllocationSequence(schedule, directory, has_hosts, seed)
+    try:
+        yield allocations, directory
+    finally:
+        allocations.cluster.close()
 
 
 @contextlib.contextmanager

@@ -28,6 +28,9 @@ PACKAGE_SOURCES = (
 LAYER_COUNT = 32
 CAPACITY_LAYER_COUNT = 28
 """In profiles with results that do not fit, the driver plans as if the cluster held this many layers."""
+SCRATCH_LAYER_COUNT = 72
+"""Not even one copy of this many layers fits."""
+CHECKPOINT_VARIABLES = ("a0", "a1", "b0", "b1", "noise", "constant")
 
 
 def compute_digest(values):
@@ -106,6 +109,27 @@ def write_source(path, seed, size):
     """Create or replace a Zarr store without the runtime's knowledge."""
     values = make_values(seed, size)
     zarr.create_array(path, data=values, chunks=(size // 2, size // 2), compressors=None, overwrite=True)
+
+
+def make_archive(seed, size, layer_count):
+    return make_values(seed, size)[None] * np.arange(1, layer_count + 1)[:, None, None]
+
+
+def write_archive(path, seed, size, layer_count):
+    """Create the store once. The rename hides the partial write of a killed driver."""
+    if not os.path.exists(path):
+        values, staging_path = make_archive(seed, size, layer_count), f"{path}.partial"
+        zarr.create_array(staging_path, data=values, chunks=(4, size, size), compressors=None, overwrite=True)
+        os.rename(staging_path, path)
+
+
+def add_layer_neighbors(values):
+    return values + 3 * np.roll(values, 1, axis=1) + 5 * np.roll(values, -1, axis=2)
+
+
+def stack_checkpoint(values):
+    """Return the arrays of a restored checkpoint as one, so that one digest shows a mixture of two."""
+    return np.stack([np.asarray(values[name]) for name in CHECKPOINT_VARIABLES])
 
 
 def write_dataset(array, path, **options):
@@ -211,10 +235,17 @@ def warn_tile(tile, lineno, block_id=None):
     return tile + 1
 
 
-def append_line(tile, lineno, path):
-    """An undeclared external effect."""
+def spin_tile(tile, iteration_count):
+    """Unlike a sleep, this takes longer on a throttled node."""
+    sum(range(iteration_count))
+    return tile + 1
+
+
+def append_line(tile, lineno, path, iteration_count=0, block_id=None):
+    """An external effect."""
     with open(path, "a") as file:
-        file.write(f'{{"type": "effect", "lineno": {lineno}}}\n')
+        file.write(f'{{"type": "effect", "lineno": {lineno}, "tile": "{block_id}"}}\n')
+    sum(range(iteration_count))
     return tile + 1
 
 

@@ -6,14 +6,24 @@ import random
 import re
 import shutil
 import signal
+import subprocess
+import sys
 import time
 
 import psutil
 
 import reorder as ro
 from benchmarks.harness.routed_network import DRIVER, LARGE_PACKET_BYTES
+from benchmarks.harness.throttling import throttle_processes
+from reorder.files.checkpoints.catalog import read_catalog, read_manifest
+from reorder.files.object_store.block_store import open_block_store
 from tests.audit.driver_process import PROGRESS_TIMEOUT, HangError
+from tests.audit.environments import AUTOMATIC_CHECKPOINT_NAME
 from tests.support import wait_until
+
+MAX_CHECKPOINT_AGE = 30.0
+"""Seconds. A crash may lose the publications of this time, if the checkpoints take up to about 2 s."""
+DEMOTION_TIMEOUT = 25.0
 
 
 def is_running(process):
@@ -157,6 +167,117 @@ class Injector:
         for index, host in enumerate(self.cluster.node_hosts):
             if host == label:
                 self.restart_server("node", index, disk)
+
+    def choose_rack(self):
+        """Return the indices of its nodes, and that of its coordinator."""
+        rack_index = self.random.randrange(3)
+        return [2 * rack_index, 2 * rack_index + 1], rack_index
+
+    def crash_rack(self):
+        node_indices, coordinator_index = self.choose_rack()
+        self.record_fault("kill_rack", coordinator_index)
+        self.cluster.kill_host(*(self.cluster.node_hosts[index] for index in node_indices))
+        self.driver.wait_for_batch()
+        disk = self.random.choice(["current", "empty"])
+        self.restart_server("coordinator", coordinator_index, disk)
+        for index in node_indices:
+            self.restart_server("node", index, disk)
+
+    def pause_rack(self):
+        """Like the failure of its switch, this closes no connection."""
+        node_indices, coordinator_index = self.choose_rack()
+        self.record_fault("pause_rack", coordinator_index)
+        for index in node_indices:
+            self.cluster.pause_node(index)
+        self.cluster.pause_coordinator(coordinator_index)
+        for _ in range(2):
+            self.driver.wait_for_batch()
+        for index in node_indices:
+            self.cluster.resume_node(index)
+        self.cluster.resume_coordinator(coordinator_index)
+
+    def crash_nodes_together(self, count):
+        indices = self.random.sample(range(self.cluster.node_count), count)
+        self.record_fault("kill_nodes_together", indices)
+        self.cluster.launcher.kill_servers([f"node-{index}" for index in indices])
+        self.sleep_up_to(3)
+        for index in indices:
+            self.restart_server("node", index, "empty")
+
+    def end_allocation(self):
+        """End every process as the allocation's ending says, and continue in a new one of any size."""
+        allocation = self.cluster
+        time.sleep(
+            max(0, allocation.end_time - time.time()) if allocation.end_time else self.random.uniform(2, 7)
+        )
+        self.record_fault(f"end_allocation_by_{allocation.ending}", allocation.node_count)
+        if allocation.ending == "close":
+            self.driver.stop()
+        elif allocation.ending != "close_without_driver":
+            directories = [*allocation.node_directories, *allocation.coordinator_directories]
+            allocation.launcher.kill_servers([path.name for path in directories])
+            self.sleep_up_to(0.5)
+        self.driver.kill()
+        checkpoint_time = self.find_checkpoint_time() if allocation.ending == "crash" else time.time()
+        self.save_logs()
+        allocation.close()
+        self.history.write_event("allocation", checkpoint_time=checkpoint_time)
+        allocation.start_allocation(self.random.randint(2, 4))
+        self.driver.arguments.append(f"--address={allocation.address}")
+        self.driver.start()
+
+    def find_checkpoint_time(self):
+        """Return a time before the start of the latest automatic checkpoint: the end of the previous one."""
+        store = open_block_store(self.directory / AUTOMATIC_CHECKPOINT_NAME, None)
+        # The latest may lack its marker, which follows the manifest.
+        markers = {path.name for path in (self.directory / AUTOMATIC_CHECKPOINT_NAME).glob("automatic/*")}
+        numbers = [number for number in read_catalog(store).checkpoint_numbers if str(number) in markers]
+        times = [read_manifest(store, number).time.timestamp() for number in numbers[-2:-1]]
+        return max([time.time() - MAX_CHECKPOINT_AGE, *times])
+
+    def run_checkpoint_command(self, *arguments, **options):
+        command = [sys.executable, "-m", "reorder", "checkpoint", *arguments, self.directory / "checkpoints"]
+        return subprocess.run(command, capture_output=True, text=True, **options)
+
+    def prune_checkpoints(self):
+        """A prune may be killed at any time. The remaining checkpoints must be whole."""
+        timeout = self.random.choice([PROGRESS_TIMEOUT, self.random.uniform(0.5, 4)])
+        try:
+            result = self.run_checkpoint_command("prune", "--keep=1", timeout=timeout)
+        except subprocess.TimeoutExpired:
+            self.record_fault("kill_prune")
+        else:
+            self.record_fault("prune")
+            self.check_command(result)
+        self.check_command(self.run_checkpoint_command("verify"))
+
+    def check_command(self, result):
+        if result.returncode:
+            self.history.write_event("violation", message=f"checkpoint: {result}")
+
+    def throttle_host(self):
+        """Run a node at a twentieth of its speed, until it has lost its shards."""
+        index, deadline = self.choose_node(), time.monotonic() + DEMOTION_TIMEOUT
+        self.record_fault("throttle_host", index)
+        with throttle_processes([self.cluster.node_pids[index]], 0.05):
+            while time.monotonic() < deadline:
+                if any(member.is_draining for member in self.cluster.get_status().members):
+                    self.record_fault("demote_host", index)
+                    self.driver.wait_for_batch()
+                    break
+                time.sleep(0.2)
+
+    def replace_drained_node(self):
+        """A drain and a join are no failures, so they repeat no effect of a short launch."""
+        index = self.choose_node()
+        self.record_fault("replace_drained_node", index)
+        if self.random.random() < 0.5:
+            self.cluster.drain_node(index, timeout=PROGRESS_TIMEOUT)
+        else:
+            (process := psutil.Process(self.cluster.node_pids[index])).terminate()
+            wait_until(lambda: not is_running(process), PROGRESS_TIMEOUT)
+        self.save_log("node", index)
+        self.cluster.restart_node(index, wipe=True)
 
     def signal_executor(self):
         index, executor = wait_until(self.choose_executor, PROGRESS_TIMEOUT)

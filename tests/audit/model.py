@@ -27,6 +27,7 @@ class Model:
         self.keys = {}
         self.digests = dict(registers)
         self.has_unknown_noise = False
+        self.external_keys = set()  # A checkpoint or scratch has their current values.
         self.is_durable = False  # After a durable sync, every commit is durable and close() frees nothing.
         self.states = [State(0, dict(self.digests))]  # From the last state that is known to be committed.
         self.observed_lineno = 0  # Only a ClusterError or the driver's death may undo the lines up to it.
@@ -46,6 +47,8 @@ class Model:
         exec(statement.model, self.namespace)
         result = self.namespace.pop("result", None)
         target, expected_digest = statement.target, None
+        if not statement.is_binding:
+            self.external_keys.discard(self.keys.get(target, target))
         if target and ":" in target:
             self.digests[target] = self.compute_digest(result)
         elif target:
@@ -72,6 +75,11 @@ class Model:
         for statement in self.get_uncommitted_statements():
             if statement.is_irreproducible and statement.lineno <= lineno:
                 self.mark_committed(statement.lineno)
+
+    def mark_checkpointed(self):
+        """A refill uses only the latest checkpoint."""
+        registers = {key for key in self.external_keys if isinstance(key, str)}
+        self.external_keys = registers | {self.keys[name] for name in functions.CHECKPOINT_VARIABLES}
 
     def mark_durable(self):
         self.is_durable = True

@@ -39,6 +39,24 @@ PROFILES = {
     "transfer": {"transfer": 1},
     "throughput": {"chain": 3, "chain_loop": 1, "transfer": 3, "unfit": 1, "eviction": 2},
     "burst": {"burst": 1, "mixed": 2},
+    "scratch": {"scratch": 1},
+    "cached_rechunk": {"cached_rechunk": 1},
+    "checkpoint": {"checkpoint": 2, "mixed": 1},
+    "remote_checkpoint": {"checkpoint": 4, "dataset": 1},
+    "refill": {"refill": 2, "checkpoint": 1, "publication": 1},
+    "publication": {"publication": 3, "mixed": 2, "younger_first": 0.3},
+    "allocation": {"publication": 4, "checkpoint": 1, "mixed": 2, "younger_first": 0.3},
+    "rack": MIXED_WEIGHTS | {"mixed": 8, "publication": 3, "checkpoint": 2, "slow_chain": 0.5},
+    "nonblocking_block": {"nonblocking_block": 1},
+    "slow_effect": {"slow_effect": 1},
 }
 FILE_BATCH_KINDS = ("user_file", "changing_source", "dataset", "changed_retry", "reopened_source")
+FILE_BATCH_KINDS += ("scratch", "cached_rechunk", "checkpoint", "refill", "slow_effect")
 """Their tasks must reach the files of the driver."""
+OPTIONALLY_DURABLE_BATCH_KINDS = ("publication", "checkpoint", "nonblocking_block", "cached_rechunk")
+"""Half of the programs with one of these begin without a durable sync."""
+
+
+def has_large_array(profile):
+    """Return whether the program has the variable large, and plans with a lower capacity."""
+    return not {"unfit", "scratch", "cached_rechunk"}.isdisjoint(PROFILES[profile])

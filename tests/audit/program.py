@@ -3,19 +3,29 @@
 Variables: a0 and a1 are only written in place, also through their views v0 and v1. b0 and b1 are also
 rebound. noise comes from a non-deterministic function. constant is never written after a durable sync.
 large does not fit in the cluster, and exists only in profiles with such results.
-Registers are the values outside the variables: published arrays and Zarr stores.
+Registers are the values outside the variables: published arrays, checkpoints and Zarr stores.
 """
 
 from tests.audit.functions import FILE_ROUTES
 from tests.audit.main_job import OUTPUT_COUNT
+from tests.audit.profiles import OPTIONALLY_DURABLE_BATCH_KINDS
+from tests.audit.statements.archives import ArchiveStatements
+from tests.audit.statements.blocks import BlockStatements
 from tests.audit.statements.builder import MUTABLE_VARIABLES
 from tests.audit.statements.chains import ChainStatements
-from tests.audit.statements.large_results import LargeResultStatements
+from tests.audit.statements.checkpoints import CheckpointStatements
 from tests.audit.statements.retries import SLOW_GRID, SLOW_TILE_SECONDS, RetryStatements
 from tests.audit.statements.transfers import TransferStatements
 
 
-class ProgramGenerator(ChainStatements, LargeResultStatements, RetryStatements, TransferStatements):
+class ProgramGenerator(
+    ArchiveStatements,
+    BlockStatements,
+    ChainStatements,
+    CheckpointStatements,
+    RetryStatements,
+    TransferStatements,
+):
     def add_main_job(self):
         """The read raises any earlier error, which the job's handlers would otherwise catch."""
         self.add_read("constant[0]")
@@ -23,11 +33,17 @@ class ProgramGenerator(ChainStatements, LargeResultStatements, RetryStatements, 
         arguments = self.random.randrange(2), self.size, not self.is_deferred, directory
         self.add_read(f"check_main_job{arguments}", "main_job", f"[True] * {OUTPUT_COUNT}")
 
-    def add_launches(self, count):
-        adders = [self.add_safe_write, self.add_safe_binding, self.add_fallible, self.add_upload]
-        adders += [self.add_file_expression]
-        for add in self.random.choices(adders, [8, 4, 4, 1, bool(self.shared_directory)], k=count):
-            add()
+    def add_observed_noise(self):
+        """The model learns the values at once if the next fault can end all arrays."""
+        self.add_noise()
+        if "publication" in self.profile or "scratch" in self.profile:
+            self.add_read("noise", "noise_read")
+
+    def choose_durability(self):
+        """No durable snapshot can hold an array in scratch."""
+        if self.profile.keys().isdisjoint(OPTIONALLY_DURABLE_BATCH_KINDS):
+            return "scratch" not in self.profile
+        return self.random.random() < 0.5
 
     def make_initial_batch(self):
         self.pending_retry = None
@@ -35,12 +51,15 @@ class ProgramGenerator(ChainStatements, LargeResultStatements, RetryStatements, 
         for variable in MUTABLE_VARIABLES:
             self.add_upload(variable)
         self.add_statement("view", "v0, v1 = a0[3::2, ::-1], a1.T")
-        self.add_noise()
+        self.add_observed_noise()
         for register in self.registers:
             self.add_register_write(register)
-        self.add_sync(is_durable=True)
+        self.add_sync(is_durable=self.choose_durability())
         if "unfit" in self.profile:
             self.add_unfit_binding(can_read_file=False)
+            self.add_sync()
+        elif self.has_large_array:
+            self.add_archive_binding()
             self.add_sync()
         return self.finish_batch("initial")
 
@@ -52,7 +71,7 @@ class ProgramGenerator(ChainStatements, LargeResultStatements, RetryStatements, 
             self.add_read(variable)
         if is_complete:
             self.add_read("constant")
-            if "unfit" in self.profile:
+            if self.has_large_array:
                 self.add_read("large")
             for register in self.registers:
                 self.add_register_read(register)
@@ -64,14 +83,15 @@ class ProgramGenerator(ChainStatements, LargeResultStatements, RetryStatements, 
 
     def make_batch(self):
         kind = self.random.choices(list(self.profile), list(self.profile.values()))[0]
-        has_deferred_block = self.mode == "precise" and kind != "loop" and self.random.random() < 0.15
+        may_defer = self.mode == "precise" and kind not in ("loop", "nonblocking_block")
+        has_deferred_block = may_defer and self.random.random() < 0.15
         self.is_deferred |= has_deferred_block
         if self.pending_retry is not None:
             self.add_retry()
         if self.random.random() < (0.1 if kind == "uncommitted" else 0.4):
             # The model learns the noise from a read, so every noise array is read before it is dropped.
             self.add_read("noise", "noise_read")
-            self.add_noise()
+            self.add_observed_noise()
             variable = self.choose_variable()
             self.add_statement("in_place", f"{variable} += noise", target=variable)
         if kind == "mixed":
@@ -99,6 +119,20 @@ class ProgramGenerator(ChainStatements, LargeResultStatements, RetryStatements, 
             self.add_main_job()
         elif kind == "unfit":
             self.add_unfit_launches()
+        elif kind in ("scratch", "cached_rechunk"):
+            self.add_archive_launches()
+        elif kind == "checkpoint":
+            self.add_checkpoint_launches()
+        elif kind == "refill":
+            self.add_refillable_reads()
+        elif kind == "publication":
+            for _ in range(3):
+                self.add_launches(2)
+                self.add_register_write(self.random.choice(self.registers[:2]))
+        elif kind == "nonblocking_block":
+            self.add_nonblocking_block()
+        elif kind == "slow_effect":
+            self.add_slow_effects()
         elif kind == "eviction":
             self.add_eviction()
         elif kind == "reopened_source":

@@ -5,7 +5,12 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from tests.audit.checker import Tolerance
-from tests.audit.environments import open_breakable_cluster, open_local_cluster, open_object_store_cluster
+from tests.audit.environments import (
+    open_allocations,
+    open_breakable_cluster,
+    open_local_cluster,
+    open_object_store_cluster,
+)
 
 
 @dataclass
@@ -19,10 +24,14 @@ class Schedule:
     options: dict = field(default_factory=dict)
     size: int = 800
     open_cluster: Callable = open_local_cluster
+    cluster_options: dict = field(default_factory=dict)
+    has_automatic_checkpoints: bool = False
+    has_reader: bool = False
+    allocation_endings: tuple = ()
 
     @property
     def requires_namespace(self):
-        return self.open_cluster is not open_local_cluster
+        return self.open_cluster not in (open_local_cluster, open_allocations)
 
 
 def inject_single_failure(injector):
@@ -52,6 +61,8 @@ def make_sweep_round(batch_kind, max_delay, victims=("node", "node", "leader", "
             injector.crash_server(
                 "node", injector.choose_node(), injector.random.choice(["current", "empty"])
             )
+        elif victim == "rack":
+            injector.crash_rack()
         elif victim == "leader":
             injector.crash_server("coordinator", leader_index, "current")
         elif victim == "driver":
@@ -236,9 +247,36 @@ def crash_nodes_during_job(injector):
     injector.random.choice([injector.crash_node] * 4 + [injector.signal_executor, injector.pause_node])()
 
 
+def lose_holders_after_checkpoint(injector):
+    injector.driver.wait_for_batch("refill")
+    injector.sleep_up_to(1.5)
+    injector.crash_nodes_together(injector.random.randint(2, 3))
+
+
+def lose_most_nodes(injector):
+    injector.sleep_up_to(3)
+    injector.crash_nodes_together(injector.random.randint(2, injector.cluster.node_count))
+
+
+def make_allocation_schedule(*endings):
+    return Schedule(
+        lambda injector: injector.end_allocation(),
+        "allocation",
+        Tolerance.ERRORS,
+        nodes=5,
+        size=400,
+        options=SMALL_BLOCKS,
+        open_cluster=open_allocations,
+        has_automatic_checkpoints=True,
+        allocation_endings=endings,
+    )
+
+
+RACKS = {"hosts": 6, "failure_domains": {f"host-{index}": f"rack-{index // 2}" for index in range(6)}}
 WORKER_FAULTS = ("crash_node", "crash_node", "pause_node", "signal_executor", "crash_driver")
 SMALL_BLOCKS = {"min_block_elements": 4096}
 RARE_COMMITS = {"commit_interval": 30}
+SHORT_LOSS_TIMEOUT = {"data_loss_timeout": 1}
 SMALL_WINDOW = {"max_window_launches": 8, "max_window_bytes": 32 * 2**20}
 SCHEDULES = {
     "no_faults": Schedule(lambda injector: injector.sleep_up_to(1)),
@@ -352,3 +390,93 @@ SCHEDULES = {
     ),
     "overlapping_crashes": Schedule(kill_at_random, tolerance=Tolerance.LOSS),
 }
+LARGE_SCALE_SCHEDULES = {
+    "racks": Schedule(
+        make_random_round("crash_rack", "crash_rack", "pause_rack"),
+        "rack",
+        nodes=6,
+        size=400,
+        options=SMALL_BLOCKS,
+        cluster_options=RACKS,
+        has_reader=True,
+    ),
+    "rack_mass_failure": Schedule(
+        make_sweep_round("mass_failure", 0.6, ["rack"]), "mass_failure", nodes=6, cluster_options=RACKS
+    ),
+    "allocations": make_allocation_schedule("close_without_driver", "crash", "close", "crash"),
+    "wall_times": make_allocation_schedule("wall_time"),
+    "automatic_checkpoints": Schedule(
+        inject_single_failure,
+        "allocation",
+        size=400,
+        options=SMALL_BLOCKS,
+        has_automatic_checkpoints=True,
+        has_reader=True,
+    ),
+    "checkpoints": Schedule(
+        make_random_round(*WORKER_FAULTS, "crash_driver", "interrupt_driver", *["prune_checkpoints"] * 5),
+        "checkpoint",
+        size=400,
+        options=SMALL_BLOCKS,
+    ),
+    "object_store_checkpoints": Schedule(
+        make_sweep_round("checkpoint", 1.5, ["driver", "driver", "statement", "node", "executor"]),
+        "remote_checkpoint",
+        size=100,
+        nodes=3,
+        open_cluster=open_object_store_cluster,
+    ),
+    "refills": Schedule(
+        lose_holders_after_checkpoint,
+        "refill",
+        Tolerance.LOSS,
+        nodes=5,
+        size=400,
+        options=RARE_COMMITS | SMALL_BLOCKS | SHORT_LOSS_TIMEOUT,
+        has_automatic_checkpoints=True,
+        has_reader=True,
+    ),
+    "scratch": Schedule(
+        make_random_round(*WORKER_FAULTS, "interrupt_driver", "crash_coordinator"),
+        "scratch",
+        size=200,
+        options=SMALL_BLOCKS,
+        has_reader=True,
+    ),
+    "scratch_losses": Schedule(
+        lose_most_nodes,
+        "scratch",
+        Tolerance.LOSS,
+        size=200,
+        options=SMALL_BLOCKS | SHORT_LOSS_TIMEOUT,
+        has_reader=True,
+    ),
+    "cached_rechunks": Schedule(
+        make_random_round(*WORKER_FAULTS, "crash_node", "interrupt_driver"),
+        "cached_rechunk",
+        size=200,
+        options=SMALL_BLOCKS,
+    ),
+    "slow_hosts": Schedule(
+        make_random_round("throttle_host"),
+        "slow_effect",
+        size=400,
+        options=SMALL_BLOCKS,
+        cluster_options={"hosts": 4},
+    ),
+    "effects_during_drains": Schedule(
+        make_random_round("replace_drained_node"), "slow_effect", size=400, options=SMALL_BLOCKS
+    ),
+    "nonblocking_blocks": Schedule(
+        make_random_round(*WORKER_FAULTS, "crash_node", "crash_coordinator", "interrupt_driver"),
+        "nonblocking_block",
+        size=400,
+        options=RARE_COMMITS | SMALL_BLOCKS,
+    ),
+    "readers": Schedule(inject_single_failure, "publication", has_reader=True),
+    "readers_during_drains": Schedule(
+        make_random_round("drain_nodes"), "publication", nodes=5, has_reader=True
+    ),
+}
+"""The failures and features of a large batch cluster. The test suite runs only some of them."""
+SCHEDULES |= LARGE_SCALE_SCHEDULES

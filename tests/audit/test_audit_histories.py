@@ -1,9 +1,9 @@
-"""Every fault schedule, briefly. `python -m tests.audit.campaign` runs them for longer, with more seeds."""
+"""Fault schedules, briefly. `python -m tests.audit.campaign` runs all of them for longer, with more seeds."""
 
 import pytest
 
 from tests.audit import planted_bugs
-from tests.audit.schedules import SCHEDULES
+from tests.audit.schedules import LARGE_SCALE_SCHEDULES, SCHEDULES
 from tests.audit.trial import run_trial
 from tests.integration.network_namespaces import require_namespaces
 
@@ -28,11 +28,15 @@ CHOSEN_TRIALS = [
     ("durable_restart", "precise", False, 0),
     ("both_holders_paused", "precise", True, 0),
     ("restart_after_repair", "deferred", False, 0),
+    ("racks", "deferred", True, 0),
+    ("allocations", "precise", False, 0),
+    ("scratch", "precise", False, 0),
+    ("nonblocking_blocks", "precise", False, 2),
 ]
 OTHER_TRIALS = [
     (name, mode, has_hosts, 2)
     for name in SCHEDULES
-    if name not in ("no_faults", *(trial[0] for trial in CHOSEN_TRIALS))
+    if name not in ("no_faults", *LARGE_SCALE_SCHEDULES, *(trial[0] for trial in CHOSEN_TRIALS))
     for mode, has_hosts in (("precise", True), ("deferred", False))
 ]
 

@@ -3,27 +3,50 @@
 import contextlib
 import json
 import multiprocessing
+import subprocess
+import sys
 import time
 import traceback
 from concurrent.futures import ProcessPoolExecutor
 
 import reorder as ro
 from tests.audit.checker import Tolerance, check_history
-from tests.audit.driver_process import DriverProcess
+from tests.audit.driver_process import REPOSITORY_DIRECTORY, DriverProcess
 from tests.audit.history import HistoryWriter, read_history
 from tests.audit.injector import Injector
+from tests.audit.profiles import PROFILES
 from tests.audit.schedules import SCHEDULES
+
+
+@contextlib.contextmanager
+def run_reader(injector):
+    """The last download is recorded before the process is killed, so that one that hangs is a violation."""
+    command = [
+        sys.executable,
+        "-m",
+        "tests.audit.reader",
+        injector.cluster.address,
+        injector.driver.history_path,
+    ]
+    with subprocess.Popen(command, cwd=REPOSITORY_DIRECTORY) as process:
+        try:
+            injector.driver.wait_for_event(lambda event: event["type"] == "download")
+            yield
+            injector.driver.wait_for_event(lambda event: event["type"] == "download")
+        finally:
+            process.kill()
 
 
 def run_schedule(injector, schedule, duration):
     injector.driver.start()
     injector.wait_until_healthy()
-    deadline = time.monotonic() + duration
-    while True:
-        schedule.run_round(injector)
-        injector.wait_until_healthy()
-        if time.monotonic() > deadline:
-            break
+    with run_reader(injector) if schedule.has_reader else contextlib.nullcontext():
+        deadline = time.monotonic() + duration
+        while True:
+            schedule.run_round(injector)
+            injector.wait_until_healthy()
+            if time.monotonic() > deadline:
+                break
     injector.driver.stop()
 
 
@@ -45,12 +68,15 @@ def record_history(directory, schedule_name, mode, has_hosts, seed, duration):
         contextlib.closing(HistoryWriter(history_path)) as history,
         schedule.open_cluster(schedule, directory, has_hosts, seed) as (cluster, store_location),
     ):
+        scratch_options = (
+            {"scratch": f"{directory}/scratch"} if "scratch" in PROFILES[schedule.profile] else {}
+        )
         arguments = {
             "address": cluster.address,
             "mode": mode,
             "seed": seed,
             "profile": schedule.profile,
-            "options": json.dumps(schedule.options),
+            "options": json.dumps(schedule.options | scratch_options),
             "size": schedule.size,
             "shared-directory": directory,
             "store-location": store_location,

@@ -19,6 +19,7 @@ import time
 import traceback
 import uuid
 import warnings
+from pathlib import Path
 from unittest.mock import patch
 
 import cloudpickle
@@ -30,12 +31,13 @@ from reorder.driver.core import machine
 from tests.audit import functions, planted_bugs  # noqa: F401
 from tests.audit.history import HistoryWriter, read_history
 from tests.audit.main_job import check_main_job
-from tests.audit.profiles import PROFILES
+from tests.audit.profiles import PROFILES, has_large_array
 from tests.audit.program import ProgramGenerator
 from tests.audit.statements.builder import FILENAME
 from tests.audit.statements.files import DATASET_SUFFIX
 
 LINES_PER_SESSION = 1_000_000
+COLLECTION_TIMEOUT = 20.0
 
 
 class RollbackError(Exception):
@@ -84,6 +86,10 @@ def open_store(path):
     return zarr.open_array(path, mode="r")
 
 
+def read_checkpoint(url):
+    return functions.stack_checkpoint(ro.restore(url))
+
+
 def limit_capacity(capacity_bytes):
     """Make the driver plan and admit launches as on a cluster that can store capacity_bytes."""
     compute_limits = machine.compute_limits
@@ -116,7 +122,9 @@ class Session:
         previous_id = id(self.namespace.get(statement.target))
         try:
             self.is_interruptible = True
-            if statement.kind == "leave_deferred_block":
+            if statement.kind == "enter_nonblocking_block":
+                self.namespace["job"] = exit_stack.enter_context(ro.deferred(wait=False))
+            elif statement.kind in ("leave_deferred_block", "leave_nonblocking_block"):
                 exit_stack.close()
             exec(code, self.namespace)
             self.is_interruptible = False
@@ -151,7 +159,9 @@ class Session:
                 error = self.execute_statement(statement, code, exit_stack)
                 if error is None:
                     continue
-                is_unplanned = isinstance(error, KeyboardInterrupt | ro.SourceChangedError)
+                is_unplanned = isinstance(
+                    error, KeyboardInterrupt | ro.SourceChangedError | ro.LaunchCancelledError
+                )
                 if is_unplanned or is_cluster_failure(error) or not find_fault(error):
                     try:
                         self.leave_deferred_block(exit_stack, error)
@@ -191,7 +201,7 @@ class Session:
             except (FileNotFoundError, KeyError, ro.DiscardedArrayError, ro.SourceChangedError):
                 return None
             except ro.ClusterError as error:
-                self.history.write_event("retry", error=describe_error(error))
+                self.history.write_event("retry", error=describe_error(error), is_in_snapshot=True)
                 if time.monotonic() > deadline:
                     return {"lost": type(error).__name__}
                 time.sleep(0.5)
@@ -204,7 +214,11 @@ class Session:
             values.append((lineno, self.describe_with_retries(lambda array=array: array, deadline)))
         for register in self.generator.registers:
             kind, name = register.split(":", 1)
-            read = self.client.get_published if kind == "publish" else open_store
+            read = {
+                "publish": self.client.get_published,
+                "checkpoint": read_checkpoint,
+                "to_zarr": open_store,
+            }[kind]
             values.append((register, self.describe_with_retries(lambda r=read, n=name: r(n), deadline)))
         self.history.write_event("snapshot", values=[(key, value) for key, value in values if value])
         self.namespace = {**vars(functions), "np": np, "ro": ro, "client": self.client}
@@ -267,6 +281,19 @@ def connect_with_retries(arguments, history):
             time.sleep(0.5)
 
 
+def record_scratch_leftovers(arguments, history):
+    """A later client drops everything, after which it must delete what any earlier one has written."""
+    directory, deadline = Path(arguments.options["scratch"]), time.monotonic() + COLLECTION_TIMEOUT
+    with connect_with_retries(arguments, history) as client:
+        client.recover_arrays()
+        for name in client.get_published_names():
+            client.unpublish(name)
+        client.sync()
+        while (paths := list(map(str, directory.glob("*/*")))) and time.monotonic() < deadline:
+            time.sleep(0.1)
+    history.write_event("scratch", paths=paths)
+
+
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--address", required=True, help="connection file")
@@ -306,6 +333,10 @@ def run_session():
     name = f"audit-{uuid.uuid4().hex[:8]}"
     registers = [f"publish:{name}-0", f"publish:{name}-1"]
     if arguments.shared_directory:
+        if "checkpoint" in PROFILES[arguments.profile]:
+            registers.append(
+                f"checkpoint:{arguments.store_location or arguments.shared_directory}/checkpoints"
+            )
         suffix = DATASET_SUFFIX if "dataset" in PROFILES[arguments.profile] else ".zarr"
         registers.append(f"to_zarr:{arguments.store_location or arguments.shared_directory}/{name}{suffix}")
     registers = sessions[0]["registers"] if sessions else registers
@@ -323,7 +354,7 @@ def run_session():
         effect_path,
     )
     history.write_event("session", registers=registers, size=arguments.size, options=arguments.options)
-    if "unfit" in PROFILES[arguments.profile]:
+    if has_large_array(arguments.profile):
         limit_capacity(functions.CAPACITY_LAYER_COUNT * 8 * arguments.size**2)
     try:
         client = connect_with_retries(arguments, history)
@@ -336,6 +367,9 @@ def run_session():
         history.write_event("closing")
         client.close()
         history.write_event("closed")
+        if "scratch" in arguments.options:
+            del session
+            record_scratch_leftovers(arguments, history)
     except Exception as error:
         history.write_event("abort", error=describe_error(error))
         raise

@@ -1,19 +1,23 @@
 """Clusters with checkpoint=url."""
 
 import shutil
+import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from math import inf
 
 import numpy as np
 import pytest
 import xarray as xr
 
 import reorder as ro
-from reorder.deploy.checkpointing import STANDBY_DRIVER_PREFIX
 from reorder.files.checkpoints.catalog import read_catalog, read_manifest
+from reorder.files.checkpoints.writing import CheckpointWrite
 from reorder.files.object_store.block_store import open_block_store
+from reorder.protocol.coordination import STANDBY_DRIVER_PREFIX
 from reorder.xarray import automatic_checkpoints
 from tests.capacity_support import SERIES_CHUNKS, VALUES, open_archive
 from tests.scratch_support import connect_with_scratch, list_scratch_arrays
@@ -118,6 +122,30 @@ def test_deadline_cancels_the_launch_that_delays_the_checkpoint(tmp_path, monkey
         assert int(x.sum()) == 6
 
 
+def test_checkpoint_beside_a_block_delays_no_read_until_the_deadline(tmp_path, monkeypatch):
+    with connect_to_new_cluster(tmp_path) as client, ThreadPoolExecutor() as pool:
+        client.publish("first", x := ro.arange(4, chunks=2))
+        client.publish("second", x + 1)
+        with ro.deferred(wait=False) as job:
+            _endless = ro.map_blocks(lambda tile: time.sleep(600), x, dtype=x.dtype)
+        try:
+            client._checkpointer._due_time = 0
+            wait_until(lambda: list_latest_names(tmp_path) == ["first", "second"])
+            assert pool.submit(x.compute).result(20).tolist() == [0, 1, 2, 3]
+            assert not job.done()
+        finally:
+            job.cancel()
+        client._checkpointer._due_time = inf
+        client.publish("third", x + 2)
+        with ro.deferred(wait=False) as job:
+            _endless = ro.map_blocks(lambda tile: time.sleep(600), x, dtype=x.dtype)
+        monkeypatch.setattr(automatic_checkpoints, "find_deadline", lambda *_: time.time() + 5)
+        wait_until(lambda: list_latest_names(tmp_path) == ["first", "second", "third"])
+        with pytest.raises(ro.ClusterError, match="wall time is near"):
+            job.result(timeout=20)
+        assert int(x.sum()) == 6
+
+
 def test_periodic_checkpoint_leaves_a_deferred_error_to_the_program(tmp_path):
     def raise_error(tile):
         raise KeyError("bad tile")
@@ -144,6 +172,136 @@ def test_standby_writes_for_a_killed_client(tmp_path):
         wait_until(lambda: list_latest_names(tmp_path) == ["first", "second"], timeout=60)
         with ro.connect(cluster) as client:
             assert 72 in [int(array.sum()) for array in client.recover_arrays().values()]
+
+
+PUBLISHING_PROGRAM = """
+import sys, time, reorder as ro
+client = ro.connect(sys.argv[1])
+marker_path = sys.argv[2]
+x = ro.arange(9) * 2
+client.publish("first", x)
+client.publish("second", x + 1)
+def block_executor(tile):
+    open(marker_path, "w").close()
+    time.sleep(600)
+try:
+    x.map_blocks(block_executor, dtype=int, side_effects=True).compute()
+except ro.ClusterError as error:
+    print(error, flush=True)
+sys.stdin.read()
+"""
+
+
+def run_down_command(cluster):
+    command = [sys.executable, "-m", "reorder", "down", "--connection-file", cluster.address]
+    return subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+
+
+@pytest.mark.parametrize("uses_down_command", [False, True], ids=["close", "down"])
+@pytest.mark.parametrize("is_responsive", [False, True], ids=["silent", "responsive"])
+def test_closing_cluster_writes_the_names_of_a_client_in_another_process(
+    tmp_path, is_responsive, uses_down_command
+):
+    """Like a client that has just been killed, a stopped one is attached until the coordinators notice."""
+    url, marker_path = tmp_path / "store", tmp_path / "marker"
+    with start_cluster(url, driver_timeout=3) as cluster:
+        command = [sys.executable, "-c", PUBLISHING_PROGRAM, cluster.address, marker_path]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+            try:
+                wait_until(marker_path.exists)
+                process.send_signal(signal.SIGCONT if is_responsive else signal.SIGSTOP)
+                if uses_down_command:
+                    result = run_down_command(cluster)
+                    assert (result.returncode, result.stderr) == (0, "")
+                else:
+                    cluster.close()
+                assert list_latest_names(url) == ["first", "second"]
+                if is_responsive:
+                    assert "the cluster has been shut down" in process.stdout.readline()
+            finally:
+                process.kill()
+    with connect_to_new_cluster(url) as client:
+        np.testing.assert_array_equal(client.get_published("second"), np.arange(9) * 2 + 1)
+
+
+def test_down_command_reports_a_failed_final_checkpoint(tmp_path):
+    with start_cluster(url := tmp_path / "store") as cluster:
+        with ro.connect(cluster) as client:
+            client.publish("x", ro.arange(9))
+        shutil.rmtree(url)
+        url.touch()
+        result = run_down_command(cluster)
+    assert result.returncode == 1
+    assert f"its final checkpoint at {url} was not written" in result.stderr
+
+
+@pytest.mark.parametrize("closer", ["client", "standby", "down"])
+def test_final_checkpoint_is_written_with_fewer_nodes_than_replicas(tmp_path, closer):
+    with start_cluster(tmp_path) as cluster, ro.connect(cluster) as client:
+        client.publish("first", x := ro.arange(9, chunks=2) * 2)
+        client.publish("second", x + 1)
+        client.sync()
+        cluster.launcher.kill_servers(["node-1"])
+        wait_until(lambda: len(client.session.channel.view.members) == 1)
+        if closer != "client":
+            client._checkpointer.stop_thread()  # As for a client in another process.
+        assert list_latest_names(tmp_path) == ["first"]
+        if closer == "down":
+            assert run_down_command(cluster).returncode == 0
+        cluster.close()
+    assert list_latest_names(tmp_path) == ["first", "second"]
+    with connect_to_new_cluster(tmp_path) as client:
+        np.testing.assert_array_equal(client.get_published("second"), np.arange(9) * 2 + 1)
+
+
+def test_final_checkpoint_is_written_after_a_fatal_error_of_the_local_client(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        client = ro.connect(cluster)
+        client.publish("first", x := ro.arange(9) * 2)
+        client.publish("second", x + 1)
+        client.sync()
+        client.session.channel.stop(ro.ClusterError("detached"))
+        wait_until(lambda: not client.session.is_usable)
+    with suppress(ro.ClusterError):
+        client.close()
+    assert list_latest_names(tmp_path) == ["first", "second"]
+
+
+def test_close_raises_after_a_failed_final_checkpoint(tmp_path):
+    with start_cluster(url := tmp_path / "store") as cluster:
+        with ro.connect(cluster) as client:
+            client.publish("x", ro.arange(9))
+        shutil.rmtree(url)
+        url.touch()
+        with pytest.raises(ro.ClusterError, match=f"its final checkpoint at {url} was not written"):
+            cluster.close()
+
+
+@pytest.mark.parametrize("uses_tasks", [False, True])
+def test_late_manifest_of_a_displaced_client_is_not_created(tmp_path, monkeypatch, uses_tasks):
+    create_manifest, pending_delays = CheckpointWrite.create_manifest, [True]
+
+    def create_manifest_late(*arguments, **keywords):
+        if pending_delays and pending_delays.pop():
+            assert run_down_command(cluster).returncode == 0
+            subprocess.run([sys.executable, "-c", program, tmp_path], check=True)
+        return create_manifest(*arguments, **keywords)
+
+    program = (
+        "import sys, reorder as ro\n"
+        "with ro.LocalCluster(2, '256MiB', executors_per_node=1, checkpoint=sys.argv[1]) as cluster:\n"
+        "    ro.connect(cluster).publish('third', ro.ones(3))"
+    )
+    with start_cluster(tmp_path) as cluster, ro.connect(cluster) as client:
+        checkpointer = client._checkpointer
+        checkpointer._due_time = inf  # A third checkpoint would start a prune, which fences the write.
+        client.publish("first", x := ro.arange(9) * 2)
+        client.publish("second", x + 1)
+        client.sync()
+        monkeypatch.setattr(CheckpointWrite, "create_manifest", create_manifest_late)
+        checkpointer.write_changes() if uses_tasks else checkpointer.write_committed_changes()
+    assert not pending_delays
+    assert list_latest_names(tmp_path) == ["first", "second", "third"]
 
 
 def test_client_waits_for_the_standby(tmp_path, caplog):

@@ -271,6 +271,22 @@ def test_commit_waits_for_a_queued_replacement(start_cluster, scheduler, capsys)
 
 
 @pytest.mark.long
+def test_block_waits_for_a_queued_replacement_while_the_program_is_idle(start_cluster, scheduler):
+    cluster = start_cluster(n_workers=2)
+    with ro.connect(cluster, recovery_timeout=3):
+        x = make_array().persist()
+        scheduler.configure(max_running_count=0)
+        scheduler.end_jobs([1], "NODE_FAIL", signal.SIGKILL)
+        wait_until(lambda: len(cluster.get_jobs()) == 3)
+        threading.Timer(5, scheduler.configure).start()
+        with ro.deferred(wait=False) as job:
+            x = ro.map_blocks(ro.declare_irreproducible(lambda tile: tile), x, dtype=x.dtype)
+        wait_until(job.done, timeout=60)
+        job.result()
+        check_array(x)
+
+
+@pytest.mark.long
 def test_end_of_all_jobs_is_reported_by_the_next_operation(start_cluster, scheduler, caplog):
     cluster = start_cluster(n_workers=2)
     with ro.connect(cluster, recovery_timeout=1000) as client:
@@ -435,3 +451,19 @@ def test_client_closes_after_all_jobs_have_ended(start_cluster, scheduler, tmp_p
         scheduler.end_jobs(scheduler.get_jobs(), signal_number=signal.SIGKILL)
         wait_until(lambda: client.get_stats()["node_count"] == 0)
     assert "lacks its last changes" not in caplog.text
+
+
+def test_read_only_client_follows_the_jobs(start_cluster):
+    cluster = start_cluster()
+    reader = ro.connect(cluster.address, read_only=True)
+    assert reader.get_published_names() == []
+    cluster.scale(jobs=3)
+    with ro.connect(cluster) as client:
+        cluster.wait_for_nodes(3)
+        client.publish("x", make_array())
+    check_array(x := reader.get_published("x"))
+    cluster.scale(jobs=2)
+    check_array(x)
+    cluster.close()
+    with pytest.raises(ro.ClusterError, match="shut down"):
+        x.compute()

@@ -1,16 +1,19 @@
 """The client writes an automatic checkpoint itself while a launch of the program runs."""
 
 import time
+from contextlib import ExitStack
 
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 
 import reorder as ro
 from reorder.files.checkpoints.catalog import read_manifest
 from reorder.files.checkpoints.maintenance import prune_checkpoints
 from reorder.files.object_store.block_store import open_block_store
 from tests.integration.test_automatic_checkpoints import start_cluster
+from tests.integration.test_opened_versions import serve_directory
 
 
 @pytest.mark.long
@@ -63,3 +66,48 @@ def test_next_cluster_resumes_what_was_written_while_every_executor_was_busy(tmp
     path.write_bytes(path.read_bytes()[:-1] + bytes([path.read_bytes()[-1] ^ 1]))
     with pytest.raises(ro.CorruptSourceError, match=f"nothing was pruned.*{path}"):
         prune_checkpoints(store, 1)
+
+
+def is_written_during_a_launch(client, directory, timeout):
+    """The interval ends in the launch. The store in directory must have one checkpoint."""
+
+    def wait_for_checkpoint(tile):
+        deadline = time.monotonic() + timeout
+        (directory / "started").touch()
+        while not (directory / "automatic/2").exists() and time.monotonic() < deadline:
+            time.sleep(0.1)
+        return tile + (directory / "automatic/2").exists()
+
+    client._checkpointer._is_due = (directory / "started").exists
+    is_written = float(ro.map_blocks(wait_for_checkpoint, ro.zeros(1), dtype=float)[0]) == 1
+    client._checkpointer.stop_thread()
+    return is_written
+
+
+def publish_reference(client, name, array):
+    """Like publish with allow_references=True, of an array that does not fit."""
+    client.session.publish(name, [(array.get_expression(), array.tiles)])
+
+
+@pytest.mark.long
+def test_reference_to_a_file_is_written_during_a_launch(tmp_path):
+    values, files, url = np.arange(24.0).reshape(6, 4), tmp_path / "files", tmp_path / "checkpoint"
+    zarr.create_array(files / "a.zarr", data=values, chunks=(2, 4))
+    xr.Dataset({"t": (("y", "x"), values)}).to_netcdf(files / "a.nc")
+    with ExitStack() as stack:
+        client = stack.enter_context(ro.connect(stack.enter_context(start_cluster(url))))
+        client.publish("first", ro.zeros(1))
+        arrays = {
+            "zarr": ro.from_zarr(files / "a.zarr"),
+            "netcdf": stack.enter_context(xr.open_dataset(files / "a.nc", chunks={"y": 2})).t.data,
+            "pinned": ro.from_zarr(f"{stack.enter_context(serve_directory(files))}/a.zarr"),
+        }
+        for name, array in arrays.items():
+            publish_reference(client, name, array[::-2].T)
+        assert is_written_during_a_launch(client, url, timeout=60)
+        zarr.open_array(files / "a.zarr")[:] = 0
+        with pytest.raises(ro.SourceChangedError):
+            arrays["pinned"].compute()
+    with start_cluster(url, nodes=1) as cluster, ro.connect(cluster) as client:
+        for name in arrays:
+            np.testing.assert_array_equal(client.get_published(name), values[::-2].T)

@@ -79,11 +79,31 @@ def test_variance_with_gaps_is_zero(client):
     assert not np.nanvar(ro.asarray(values, chunks=(30, 20)), axis=0).compute().any()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="xarray's own quotient is rounded")
 def test_mean_with_weights_of_several_regions_is_exact(client):
     field = xr.DataArray(np.full((4, 600), -1.8), dims=("time", "cell")).chunk(time=2)
     weights = xr.DataArray(np.random.default_rng(0).random((50, 600)), dims=("region", "cell"))
     assert_array_equal(field.weighted(weights).mean("cell").values, -1.8)
+
+
+@pytest.mark.parametrize("dtypes", ["f4 f4", "f4 f8", "f8 f4", "f8 f8", "i2 f4", "i8 f8", "f8 bool"])
+@pytest.mark.parametrize("skipna", [None, False, True])
+def test_regional_means_match_xarray_and_are_exact_for_constant_series(client, dtypes, skipna):
+    generator, (dtype, weight_dtype) = np.random.default_rng(0), dtypes.split()
+    values = np.tile(generator.normal(0, 3000, size=(200, 1)), 900).astype(dtype)
+    values[100:] = generator.uniform(0, 3000, (100, 900))
+    if values.dtype.kind == "f":
+        values[50:150, ::7] = values[-1] = np.nan
+        values[-2, 5], values[-3, 5] = np.inf, -np.inf
+    weights = generator.random((4, 900)) * (generator.random((4, 900)) < [[1], [0.5], [0.1], [0]])
+    weights = xr.DataArray(weights.astype(weight_dtype), {"region": list("abcd")}, ("region", "cell"))
+    field = xr.DataArray(values, dims=("time", "cell"), name="sst", attrs={"units": "K"})
+    actual, expected = (
+        data.weighted(weights).mean("cell", skipna=skipna).compute()
+        for data in (field.chunk(time=70, cell=250), field)
+    )
+    assert_allclose(actual, expected, rtol=1e-5 if "f4" in dtypes else 1e-12, strict=True)
+    xr.testing.assert_identical(actual.copy(data=expected.data), expected)
+    assert_array_equal(actual[:100], expected[:100] * 0 + field[:100, 1])
 
 
 @pytest.mark.long_except("1-True", "6-False")
@@ -111,16 +131,7 @@ def test_mean_with_seasonal_weights_needs_no_room_for_intermediate_fields(tmp_pa
         client.sync()
 
 
-@pytest.mark.parametrize(
-    "region",
-    [
-        0,
-        pytest.param(
-            [0, 1],
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the quotient is rounded"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("region", [0, [0, 1]])
 def test_mean_is_exact_although_elements_of_weight_zero_differ(client, region):
     generator = np.random.default_rng(0)
     values, weights = np.tile(generator.normal(size=(50, 1)), 600), generator.random((2, 600))

@@ -1,5 +1,6 @@
 """The dashboard over HTTP, and its report."""
 
+import gc
 import json
 import re
 import socket
@@ -160,6 +161,29 @@ def test_progress_counts_items_while_the_program_waits(client):
     assert 0 < row["remaining_seconds"] <= row["seconds"] / 4
 
 
+def test_progress_of_a_queued_loop_counts_its_finished_launches(client):
+    link, values = client.dashboard_link, ro.asarray(np.arange(8.0), chunks=2)
+    with ro.deferred(wait=False) as job:
+        for seconds in (0.1, 0, 0, 100):
+            values = ro.map_blocks(sleep_tile, values, seconds=seconds, dtype=float)
+    try:
+        document = wait_for_summary(
+            link, lambda item: [row["launch_count"] for row in item["window"]["rows"]] == [1]
+        )
+    finally:
+        job.cancel()
+    (row,) = document["window"]["rows"]
+    assert (row["finished"], row["total"]) == (12, 16)
+    assert row["seconds"] >= 0.1 and row["remaining_seconds"] > 0
+
+
+def test_traceback_of_a_long_message_keeps_its_frames(client, tmp_path):
+    with pytest.raises(ValueError):
+        ro.map_blocks(reject_tile, ro.full(2, 20.0), message="x" * 5000, dtype=float)
+    (row,) = read_report(client, tmp_path)["faults"]["rows"]
+    assert "in reject_tile" in row["traceback"]
+
+
 def test_progress_of_fused_arithmetic_counts_the_tasks_that_run(client):
     values, entries = ro.asarray(np.arange(8.0), chunks=2), []
     client.sync()
@@ -296,6 +320,17 @@ def test_name_search_never_delays_a_drop(client, main_namespace):
         is_done = True
         sys.setswitchinterval(interval)
         thread.join()
+
+
+@pytest.mark.parametrize("is_enabled", [True, False])
+def test_name_search_restores_the_garbage_collector(client, main_namespace, is_enabled):
+    main_namespace.update(incomplete=ro.Array.__new__(ro.Array), values=ro.ones(2))
+    (gc.enable if is_enabled else gc.disable)()
+    try:
+        assert variables.find_variable_names()[main_namespace["values"].register.key] == ["values"]
+        assert gc.isenabled() is is_enabled
+    finally:
+        gc.enable()
 
 
 def test_report_has_the_fault_and_outlasts_the_client(client, tmp_path):

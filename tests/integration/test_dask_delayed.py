@@ -260,6 +260,80 @@ def test_change_beside_an_alias_stays_on_the_nodes(client):
     assert delayed(add_pid)(record, delayed(int)("1")).compute() != os.getpid()
 
 
+@pytest.mark.filterwarnings("ignore:.*runs in the client")
+@pytest.mark.parametrize("consumer_count", [1, 2])
+def test_change_through_the_result_of_a_level_with_effects_raises(client, tmp_path, consumer_count):
+    def write_and_return(array):
+        append_line(tmp_path / "calls")
+        return {"values": array}
+
+    def change_record(record, key):
+        record[key] = 1
+
+    record, index = delayed(write_and_return)(np.zeros(2)), delayed(int)("1")
+    with pytest.raises(RuntimeError, match='scheduler="threads"'):
+        change_values = delayed(lambda record, index: set_item(record["values"], index))
+        dask.compute([change_values(record, index) for _ in range(consumer_count)])
+    assert (tmp_path / "calls").read_text() == "called\n"
+    dask.compute([delayed(change_record)(record, index) for _ in range(consumer_count)])
+
+
+def open_lazy_variable(path, **options):
+    xr.Dataset({"rain": ("x", np.zeros(3))}, {"x": [1, 2, 3]}).to_zarr(path, consolidated=False)
+    return delayed(xr.open_dataarray)(path, engine="zarr", consolidated=False, **options).compute()
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda data: set_item(data, 0),
+        lambda data: set_item(data.values, 0),
+        lambda data: set_item(data.load(), 0),
+        lambda data: setattr(data, "values", np.array([7.0, 0, 0])),
+    ],
+)
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_change_of_a_lazy_variable_reaches_the_client(client, tmp_path, change, is_cached):
+    data = open_lazy_variable(tmp_path)
+    if is_cached:
+        np.asarray(data)
+    compute_in_client(delayed(change)(data))
+    assert data.values.tolist() == [7, 0, 0]
+
+
+@pytest.mark.filterwarnings("error:.*runs in the client")
+@pytest.mark.parametrize("cache", [False, True])
+def test_loading_a_lazy_variable_stays_on_the_nodes(client, tmp_path, cache):
+    def read_values(data):
+        return os.getpid(), data.values.sum() + data.load().sum().item()
+
+    pid, total = delayed(read_values)(open_lazy_variable(tmp_path, cache=cache)).compute()
+    assert (pid != os.getpid(), total) == (True, 0)
+
+
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_call_may_load_a_variable_and_remove_its_file(client, tmp_path, is_cached):
+    def consume_file(data):
+        total = data.load().sum().item()
+        data.close()
+        path.unlink()
+        return total
+
+    xr.DataArray(np.ones(3), dims="x").to_netcdf(path := tmp_path / "rain.nc", engine="scipy")
+    with delayed(xr.open_dataarray)(path, engine="scipy").compute() as data:
+        if is_cached:
+            np.asarray(data)
+        assert delayed(consume_file)(data).compute() == 3
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="the check reads the new values")
+def test_call_may_load_a_variable_and_overwrite_its_store(client, tmp_path):
+    def overwrite_store(data):
+        (data.load() + 1).to_zarr(tmp_path, mode="w", consolidated=False)
+
+    delayed(overwrite_store)(open_lazy_variable(tmp_path)).compute()
+
+
 @pytest.mark.xfail(strict=True, reason="a level with effects does not compare objects of other libraries")
 def test_change_of_a_library_object_beside_an_effect_is_not_lost(client, tmp_path):
     target = UserDict()

@@ -1,5 +1,6 @@
 """The queries of a Fault: output, rerun_task and find_failures."""
 
+import ast
 import os
 import sys
 import time
@@ -161,16 +162,7 @@ def test_alternating_streams_are_not_truncated(client, capsys):
     assert capsys.readouterr() == ("1\n" * 300,) * 2
 
 
-@pytest.mark.long
-@pytest.mark.parametrize(
-    "length",
-    [
-        40_000,
-        pytest.param(
-            400_000, marks=pytest.mark.xfail(strict=True, raises=AttributeError, reason="above 384 KiB")
-        ),
-    ],
-)
+@pytest.mark.parametrize("length", [40_000, 400_000])
 def test_exception_carries_a_tile(client, length):
     def reject_tile(tile):
         raise ValueError(tile)
@@ -178,6 +170,64 @@ def test_exception_carries_a_tile(client, length):
     with pytest.raises(ValueError, match="1") as caught:
         ro.ones(length, chunks=-1).map_blocks(reject_tile)
     assert caught.value.args[0].sum() == length
+
+
+def test_large_exception_is_that_of_the_least_failing_tile(client):
+    def reject_tile(tile):
+        if tile[0] >= 300_000:
+            time.sleep(0.2 * (tile[0] == 300_000))
+            raise ValueError("bad tile") from KeyError(tile)
+        return tile
+
+    values = ro.arange(1_600_000, chunks=100_000)
+    with pytest.raises(ValueError, match="bad tile") as caught:
+        values.map_blocks(reject_tile, dtype=int)
+    np.testing.assert_array_equal(caught.value.__cause__.args[0], np.arange(300_000, 400_000))
+    assert values.max() == 1_599_999
+
+
+def test_returned_exception_carries_a_large_array(client):
+    def reject_item(length):
+        raise ValueError(np.ones(length))
+
+    (error,) = ro.map(reject_item, [400_000], return_exceptions=True)
+    assert error.args[0].sum() == 400_000
+
+
+def test_returned_exceptions_share_one_limit_for_their_values(client):
+    errors = ro.map(lambda _: (bytes(2_000_000) + b"\xff").decode(), range(150), return_exceptions=True)
+    assert {type(error) for error in errors} == {UnicodeDecodeError}
+    assert all("position 2000000" in str(error) and "invalid start byte" in str(error) for error in errors)
+    for use in (len, list, lambda value: value.count(b"\n"), lambda value: b"\xff" in value):
+        with pytest.raises((TypeError, AttributeError), match="too large to send"):
+            use(errors[-1].object)
+
+
+class ResponseError(Exception):
+    def __str__(self):
+        return f"bad response: {self.args[0][:10]}"
+
+
+def raise_error(error):
+    raise error
+
+
+@pytest.mark.parametrize(
+    "fail",
+    [
+        lambda text: ast.literal_eval(text + " $"),
+        lambda text: (text + "é").encode("ascii"),
+        lambda text: (text.encode() + b"\xff").decode(),
+        lambda text: {}[text],
+        lambda text: raise_error(ResponseError(text)),
+        lambda text: raise_error(ExceptionGroup(text, [ValueError()])),
+    ],
+)
+def test_found_failures_have_the_type_and_message_of_an_exception_with_large_values(client, fail):
+    with pytest.raises(Exception) as caught:
+        ro.arange(120, chunks=5).persist().map_blocks(lambda tile: fail("x" * 5000), dtype=int)
+    descriptions = [(fault.error_type, fault.message) for fault in ro.get_fault().find_failures()]
+    assert descriptions == [(caught.type.__name__, str(caught.value))] * 24
 
 
 def test_rerun_has_the_captured_class_attributes(client):

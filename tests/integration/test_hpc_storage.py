@@ -105,15 +105,24 @@ def test_lock_that_is_local_to_each_host_does_not_share_a_directory(tmp_path):
         ("", 0),
         (leases.make_owner_record(), 0),
         (f"process 7 on {socket.gethostname()}\nearlier-boot 7 100\n", -1000),
-        ("process 7 on other\nother-boot 7 100\n", 1000),
     ],
-    ids=["power cut", "copy or reused pid", "reboot and clock step", "backup of another host"],
+    ids=["power cut", "copy or reused pid", "reboot and clock step"],
 )
 def test_holder_of_the_lock_does_not_wait_for_a_stale_lease(tmp_path, monkeypatch, record, age):
     (path := tmp_path / "process-locked-1.lease").write_text(record)
     os.utime(path, (time.time() - age,) * 2)
     monkeypatch.setattr(leases, "_wait_for_expiry", lambda *arguments: pytest.fail("waited"))
     leases.DirectoryLease().acquire(tmp_path, has_lock=True)
+    assert [item.read_text() for item in tmp_path.iterdir()] == [leases.make_owner_record()]
+
+
+def test_holder_of_the_lock_watches_a_stale_lease_of_another_host_for_five_seconds(tmp_path, monkeypatch):
+    (path := tmp_path / "process-locked-1.lease").write_text("process 7 on other\nother-boot 7 100\n")
+    os.utime(path, (time.time() - 1000,) * 2)
+    timeouts = []
+    monkeypatch.setattr(leases, "_wait_for_expiry", lambda _, timeout: timeouts.append(timeout))
+    leases.DirectoryLease().acquire(tmp_path, has_lock=True)
+    assert timeouts == [5]
     assert [item.read_text() for item in tmp_path.iterdir()] == [leases.make_owner_record()]
 
 

@@ -128,3 +128,29 @@ def test_interrupt_never_tears_a_launch_or_breaks_the_client(shared_cluster, sta
         del first, second, interrupt
         client.sync()
         assert not client.session.queue.get_unretired_load().launches
+
+
+@pytest.mark.long
+def test_interrupt_never_loses_the_error_of_a_block_that_does_not_wait(shared_cluster):
+    def run_block(array, handles):
+        with ro.deferred(wait=False) as job:
+            ro.map_blocks(reject_tile, array, dtype=int)
+            handles.append(job)
+        assert int(array[0]) == 1
+        with contextlib.suppress(ValueError):
+            job.result()
+
+    with ro.connect(shared_cluster.address, runahead=False) as client:
+        array, counter = ro.zeros(2, chunks=1, dtype=int) + 1, InterruptInjector()
+        counter.run_function(run_block, array, [])
+        for event_index in random.Random(0).sample(range(counter.event_count), 200):
+            InterruptInjector(event_index).run_function(run_block, array, handles := [])
+            assert is_lock_free(client.session.lock), f"{event_index=}"
+            assert client.mode == "precise"
+            with contextlib.suppress(ValueError):
+                client.sync()
+            for job in handles:
+                assert job.done(), f"{event_index=}"
+                with pytest.raises(ValueError, match="invalid tile"):
+                    job.result()
+            client.sync()

@@ -146,3 +146,14 @@ def test_open_file_of_the_client_is_loaded(tmp_path, file_format):
     with path.open("rb") as file, netCDF4.Dataset(path) as dataset:
         for source in (file, io.BytesIO(path.read_bytes()), xr.backends.NetCDF4DataStore(dataset)):
             np.testing.assert_array_equal(xr.open_dataset(source, chunks={}).t, VALUES)
+
+
+def test_client_of_a_file_server_has_no_cached_page_when_tasks_write(tmp_path, monkeypatch):
+    """NFS would extend the write of a task on this host over the bytes of another host."""
+    events, run_tasks = [], netcdf_sinks.run_staging_tasks
+    monkeypatch.setattr(netcdf_sinks, "is_network_path", lambda path: True)
+    monkeypatch.setattr(os, "posix_fadvise", lambda descriptor, *args: events.append(args))
+    monkeypatch.setattr(netcdf_sinks, "run_staging_tasks", lambda *args: events.append(run_tasks(*args)))
+    xr.Dataset({"t": (DIMS, VALUES)}).chunk(time=3).to_netcdf(tmp_path / "a.nc")
+    assert events == [(0, 0, os.POSIX_FADV_DONTNEED), []]
+    np.testing.assert_array_equal(xr.load_dataset(tmp_path / "a.nc").t, VALUES)

@@ -8,6 +8,7 @@ import pytest
 from jupyter_client.manager import start_new_kernel
 
 import reorder as ro
+from tests.faults.test_recovery import wait_for_repair
 
 SETUP_CELL = """
 import gc, time
@@ -111,6 +112,52 @@ def test_next_cell_sees_the_state_after_the_last_good_launch(connect_kernel, mod
     assert "reorder/" not in failed.traceback
     assert ("later sync point" in failed.traceback) == (mode == "deferred")
     assert kernel.run_valid_cell("print(np.array_equal(x.compute(), np.arange(100, 200)))").text == "True\n"
+
+
+@pytest.mark.long
+def test_cells_plot_beside_a_block_and_collect_it_after_a_node_loss(running_kernel):
+    kernel = running_kernel
+    plot_cell = (
+        "mesh = data.isel(time=3).plot(); plt.close()\n"
+        "print(mesh.get_array().sum(), float(data[3, 1, 2]), job.done()); data"
+    )
+    with ro.LocalCluster(nodes=4, executors_per_node=1, memory_limit="256MiB") as cluster:
+        kernel.run_valid_cell(
+            "import matplotlib.pyplot as plt, xarray as xr\n"
+            f"client = ro.connect({cluster.address!r}, min_block_elements=1)\n"
+            "x = ro.arange(160.0, chunks=10) + 0\n"
+            "data = xr.DataArray(x.reshape(8, 4, 5), dims=('time', 'y', 'x'))"
+        )
+        try:
+            kernel.run_valid_cell(
+                "with ro.deferred(wait=False) as job:\n"
+                "    y = ro.map_blocks(sleep_tile, x, seconds=3600, dtype=float)"
+            )
+            assert kernel.run_valid_cell(plot_cell).text == "1390.0 67.0 False\n"
+            cluster.kill_node(0)
+            assert kernel.run_valid_cell(plot_cell).text == "1390.0 67.0 False\n"
+            assert (
+                "KeyboardInterrupt" in kernel.run_cell("job.result()", interrupt_on_progress=True).traceback
+            )
+            assert kernel.run_valid_cell("print(job.cancel(), job.done())").text == "True True\n"
+
+            wait_for_repair(cluster, 3)
+            launched = kernel.run_valid_cell(
+                "client.sync()\n"
+                "with ro.deferred(wait=False) as job:\n"
+                "    y = ro.map_blocks(sleep_tile, x, seconds=0.3, dtype=float)\n"
+                "    z = ro.map_blocks(check_tile, y, dtype=float)"
+            )
+            cluster.kill_node(1)
+            kernel.run_valid_cell("while not job.done(): time.sleep(0.05)")
+            assert kernel.run_valid_cell(plot_cell).text == "1390.0 67.0 True\n"
+            assert kernel.run_cell("job.result()").traceback.startswith(
+                "Raised in tile (3,) = [30:40] of launch "
+            )
+            checked = kernel.run_valid_cell("print(ro.get_fault(), y.sum().item())")
+            assert checked.text.endswith(f"(map_blocks) at In[{launched.execution_count}]:4> 12720.0\n")
+        finally:
+            kernel.run_valid_cell("client.cancel(); client.close()")
 
 
 def test_short_tracebacks_can_be_turned_off(connect_kernel):

@@ -1,5 +1,8 @@
 """A selection of scattered points from files or scratch reads each chunk once. NumPy is the oracle."""
 
+from itertools import product
+from unittest.mock import patch
+
 import numpy as np
 import pytest
 import xarray as xr
@@ -7,6 +10,7 @@ import zarr
 
 import reorder as ro
 from reorder.array.core import point_reads
+from reorder.driver.launch import Launch
 from reorder.errors import CorruptSourceError
 from tests.capacity_support import SERIES_CHUNKS, VALUES, connect_with_capacity, open_archive
 from tests.scratch_support import connect_with_scratch, list_scratch_arrays
@@ -39,6 +43,15 @@ def test_points_from_scratch_equal_numpy(scratch_client, tmp_path):
     for key in KEYS:
         np.testing.assert_array_equal(series[key], VALUES[key])
         np.testing.assert_array_equal((series + 1)[:, ::-1][key], (VALUES + 1)[:, ::-1][key])
+
+
+def test_points_from_scratch_are_read_by_parallel_tasks(scratch_client, tmp_path):
+    series = open_archive(tmp_path).rechunk(SERIES_CHUNKS)
+    with patch.object(Launch, "create_register", autospec=True, side_effect=Launch.create_register) as spy:
+        stations = series[:, ROWS, COLUMNS]
+    (stage,) = spy.call_args.args[0].stages  # A buffer of the 12 distinct points would be a single task.
+    assert stage.loop.placement.block_count > 1
+    np.testing.assert_array_equal(stations, VALUES[:, ROWS, COLUMNS])
 
 
 def test_points_do_not_keep_their_array_in_scratch(scratch_client, tmp_path):
@@ -120,3 +133,15 @@ def test_damaged_chunk_is_reported_by_the_read(tmp_path):
     stations = ro.from_zarr(tmp_path / "archive")[:, ROWS, COLUMNS]
     with pytest.raises(CorruptSourceError, match="cannot decode"):
         np.asarray(stations)
+
+
+@pytest.mark.parametrize("key", [(slice(None), [], []), ([], [], slice(None)), (slice(None), [])])
+@pytest.mark.parametrize("archive_multiple", [0.25, 0.9])
+def test_operations_on_no_points_equal_numpy(shared_cluster, tmp_path, key, archive_multiple):
+    with connect_with_scratch(shared_cluster, tmp_path, archive_multiple):
+        archive = open_archive(tmp_path)
+        for array, function, axis in product(
+            [archive, archive.rechunk(SERIES_CHUNKS)], [np.sum, np.sort, np.cumsum], [0, -1]
+        ):
+            expected = function((VALUES > 0)[key], axis)
+            np.testing.assert_array_equal(function((array > 0)[key], axis), expected, strict=True)

@@ -102,3 +102,34 @@ def test_appending_in_a_loop_keeps_blocks_balanced():
     lengths = decode_chunks(get_version(array).blocks[0])
     assert len(lengths) > 1
     assert max(lengths) <= 1.3 * np.mean(lengths)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(("capacity_fraction", "tile_count"), [(0.48, 16), (0.495, 7)])
+def test_rechunk_in_a_loop_does_not_fill_a_node_with_large_blocks(capacity_fraction, tile_count):
+    with (
+        ro.LocalCluster(4, "256MiB", executors_per_node=1, disk_limit="1MiB") as cluster,
+        ro.connect(cluster) as client,
+    ):
+        length = int((capacity_fraction * client.session.channel.limits.capacity_bytes / 8) ** 0.5)
+        chunks = (length // tile_count, -1)
+        values = ro.ones((length, length), chunks=chunks).map_blocks(np.negative, dtype=float)
+        for _ in range(4):
+            values = values.rechunk(chunks := chunks[::-1])
+            client.sync()
+        assert values.sum().item() == -values.size
+
+
+@pytest.mark.long
+def test_rechunk_commits_no_intermediate_version_that_would_overfill_a_node():
+    with (
+        ro.LocalCluster(3, "32MiB", executors_per_node=1, disk_limit="1MiB") as cluster,
+        ro.connect(cluster, commit_interval=1000) as client,
+    ):
+        length = int((0.44 * client.session.channel.limits.capacity_bytes / 8) ** 0.5)
+        expected = np.arange(length**2).reshape(length, length)
+        values = ro.asarray(expected, chunks=(chunks := (length // 10, -1)))
+        for _ in range(4):
+            values = values.rechunk(chunks := chunks[::-1])
+            values = values.map_blocks(np.negative, dtype=int)
+        np.testing.assert_array_equal(values, expected)

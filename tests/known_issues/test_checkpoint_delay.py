@@ -1,28 +1,37 @@
-"""During a launch the client writes an automatic checkpoint itself, and it reads no file for that."""
-
-import time
+"""During a launch, only the client writes an automatic checkpoint."""
 
 import numpy as np
 import pytest
 
 import reorder as ro
-from tests.integration.test_automatic_checkpoints import start_cluster
+from reorder.files.checkpoints.client_writing import ClientWrite
+from tests.integration.test_automatic_checkpoints import connect_to_new_cluster
+from tests.integration.test_checkpoint_delay import is_written_during_a_launch, publish_reference
+
+pytestmark = [
+    pytest.mark.long,
+    pytest.mark.xfail(strict=True, raises=AssertionError, reason="nodes admit tasks in program order"),
+]
 
 
-@pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only tasks read the files of a reference")
-def test_reference_to_a_file_is_written_during_a_launch(tmp_path):
-    def wait_for_checkpoint(tile):
-        deadline = time.monotonic() + 3
-        (tmp_path / "started").touch()
-        while not (tmp_path / "manifest-2").exists() and time.monotonic() < deadline:
-            time.sleep(0.1)
-        return tile + (tmp_path / "manifest-2").exists()
+def test_nodes_write_a_value_that_is_too_large_for_the_client(tmp_path, monkeypatch):
+    read_region = ClientWrite._read_region
 
-    with start_cluster(tmp_path) as cluster, ro.connect(cluster) as client:
-        client.publish("first", x := ro.zeros(1))
+    def read_slowly(write, *arguments):
+        write._is_cancelled.wait()
+        return read_region(write, *arguments)
+
+    monkeypatch.setattr(ClientWrite, "_read_region", read_slowly)
+    with connect_to_new_cluster(tmp_path) as client:
+        client.publish("first", ro.zeros(1))
+        client.publish("second", ro.arange(1 << 20).persist())
+        assert is_written_during_a_launch(client, tmp_path, timeout=3)
+
+
+def test_reference_of_a_client_with_a_setup_is_written_during_a_launch(tmp_path):
+    with connect_to_new_cluster(tmp_path) as client:
+        client.register_setup(lambda: None)
+        client.publish("first", ro.zeros(1))
         ro.to_zarr(ro.asarray(np.arange(4)), tmp_path / "archive")
-        opened = ro.from_zarr(tmp_path / "archive")
-        client.session.publish("second", [(opened.get_expression(), opened.tiles)])
-        client._checkpointer._is_due = (tmp_path / "started").exists  # The interval ends in the launch.
-        assert float(ro.map_blocks(wait_for_checkpoint, x, dtype=x.dtype)[0]) == 1
+        publish_reference(client, "second", ro.from_zarr(tmp_path / "archive"))
+        assert is_written_during_a_launch(client, tmp_path, timeout=3)

@@ -1,28 +1,12 @@
 """Open bugs of reads from files. The README's known issues describe them."""
 
-from contextlib import suppress
-
 import numpy as np
 import pytest
 import zarr
 
 import reorder as ro
-from tests.integration.test_opened_versions import serve_directory
 
 pytestmark = pytest.mark.long
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec does not validate a cached chunk")
-@pytest.mark.filterwarnings("ignore::UserWarning")
-@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
-def test_replaced_store_is_opened_again_through_a_cache(client, tmp_path, cache):
-    stored = zarr.create_array(tmp_path / "store", data=np.ones(4), chunks=(2,))
-    options = {cache: {"cache_storage": str(tmp_path / "cache")}}
-    with serve_directory(tmp_path / "store") as url:
-        ro.from_zarr(f"{cache}::{url}", storage_options=options)[:2].compute()
-        stored[:] = 2
-        with suppress(ro.SourceChangedError):
-            assert ro.from_zarr(f"{cache}::{url}", storage_options=options).compute().tolist() == [2] * 4
 
 
 _TOO_MANY_CELLS = pytest.mark.xfail(

@@ -29,7 +29,6 @@ def count_scan_repetitions(array):
     return max(counts, default=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a nested Graph gets cells of a few elements")
 def test_scan_of_a_graph_along_another_axis_has_long_cells(cluster, tmp_path):
     def run_program(values):
         values.swapaxes(0, 1)[np.random.default_rng(100007).random(6) < 0.85] = -43
@@ -59,3 +58,15 @@ def test_scans_take_whole_lanes_if_only_tiny_cells_fit(cluster, tmp_path):
         repetition_count = count_scan_repetitions(actual)
         assert repetition_count <= 4
         np.testing.assert_array_equal(actual, expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no cell holds the lanes of both axes")
+def test_loop_of_scans_along_alternating_axes_does_not_nest_graphs(cluster, tmp_path):
+    """Each nested Graph multiplies the work."""
+    zarr.create_array(tmp_path, data=np.ones((8, 6, 6000), np.int64), chunks=(1, 2, 3000))
+    with ro.connect(cluster):
+        values = ro.from_zarr(tmp_path)
+        for axis in (0, -1, 0, -1, 0):
+            values = values - np.cumsum(values, axis)
+        nodes = iterate_nodes(values.get_expression())
+        assert sum(type(node) is Graph and node.has_kernels for node in nodes) <= 1

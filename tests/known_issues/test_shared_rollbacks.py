@@ -67,11 +67,21 @@ def test_next_job_of_a_worker_does_not_get_a_handled_error(run):
         pool.submit(increment_total, run).result()
 
 
-@pytest.mark.xfail(strict=True, raises=ro.ClusterMemoryError, reason="its frame belongs to no thread")
 def test_error_that_a_finished_coroutine_has_caught_is_not_raised_again(run):
     async def catch_error():
         with pytest.raises(ro.ClusterMemoryError):
             await asyncio.to_thread(fail_commit, run)
+
+    increment_total(run)
+    asyncio.run(catch_error())
+    sync_client(run)
+
+
+@pytest.mark.xfail(strict=True, raises=ro.ClusterMemoryError, reason="no frame names the event loop")
+def test_error_that_a_finished_coroutine_has_caught_from_an_executor_is_not_raised_again(run):
+    async def catch_error():
+        with pytest.raises(ro.ClusterMemoryError):
+            await asyncio.get_running_loop().run_in_executor(None, fail_commit, run)
 
     increment_total(run)
     asyncio.run(catch_error())

@@ -1,52 +1,72 @@
-"""The documented batch script on four Slurm daemons, in a network namespace that has only loopback."""
+"""The documented commands on four Slurm daemons, in a network namespace that has only loopback."""
 
 import os
 import re
+import signal
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
+import psutil
 import pytest
 
+import reorder as ro
 from reorder.coordinator.admin import wait_for_members
 from reorder.transport.credentials import read_connection_file
 from tests.slurm_support import ROOT_DIRECTORY, run_with_slurm, start_slurm
 from tests.support import wait_until
 
 
-def run_job(directory, victim):
+def run_job(directory, submitter, victim):
     """Print the state of the job after the failure of victim."""
     start_slurm(directory)
-    script = re.search(r"#!/bin/sh\n#SBATCH[^`]*", (ROOT_DIRECTORY / "docs/operations/batch.md").read_text())[
-        0
-    ]
     command = f"{sys.executable} -m reorder slurm --executors-per-node 1 --memory-limit 128MiB"
-    script = script.replace("reorder slurm", command)
-    subprocess.run(["sbatch", "--nodes=4"], input=script, text=True, check=True)
+    manual = (ROOT_DIRECTORY / "docs/operations/batch.md").read_text().replace("reorder slurm", command)
+    if submitter == "sbatch":
+        script = re.search(r"#!/bin/sh\n#SBATCH[^`]*", manual)[0]
+        subprocess.run(["sbatch", "--nodes=4"], input=script, text=True, check=True)
+    else:
+        script = re.search(r"setsid salloc [^`]*2>&1", manual)[0].replace("--nodes=600", "--nodes=4")
+        shell = subprocess.Popen(script, shell=True)
     wait_until(Path("cluster.json").exists)
     wait_for_members(read_connection_file("cluster.json"), 4)
-    if victim == "node process":
+    with ro.connect("cluster.json") as client:
+        client.publish("x", ro.arange(1000, chunks=50).persist())
+    if victim == "login host":
+        processes = [psutil.Process(shell.pid), *psutil.Process(shell.pid).children(recursive=True)]
+        for signal_number in (signal.SIGSTOP, signal.SIGKILL):  # None of them can react.
+            for process in processes:
+                process.send_signal(signal_number)
+    elif victim == "node process":
         path = next(path for path in Path().glob("reorder-*") if not any(path.glob("coordinator-*")))
         os.kill(int((path / "node-0/process.lock").read_text().split()[1]), 9)
     else:
         subprocess.run(["scontrol", "update", f"nodename={victim}", "state=down", "reason=test"], check=True)
     time.sleep(8)
     subprocess.run(["squeue", "--noheader", "--format=%T"], check=True)
+    with suppress(FileNotFoundError, ro.ClusterError), ro.connect("cluster.json") as client:
+        print(f"sum={int(client.get_published('x').sum())}")
 
 
 @pytest.mark.long
 @pytest.mark.parametrize(
-    "victim",
+    ("submitter", "victim"),
     [
-        "node process",
+        ("salloc", "n0"),
+        ("salloc", "login host"),
+        ("sbatch", "node process"),
         pytest.param(
-            "n0", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is the batch host")
+            "sbatch",
+            "n0",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is the batch host"),
         ),
     ],
 )
-def test_job_survives_the_failure_of_one_host(tmp_path, victim):
-    assert "RUNNING" in run_with_slurm("tests.known_issues.test_slurm_hosts", tmp_path, victim)
+def test_job_survives_the_failure_of_one_host(tmp_path, submitter, victim):
+    output = run_with_slurm("tests.known_issues.test_slurm_hosts", tmp_path, submitter, victim)
+    assert "RUNNING" in output and "sum=499500" in output
 
 
 if __name__ == "__main__":

@@ -435,13 +435,42 @@ def test_verification_uses_no_dataset_of_another_thread(
     assert other_name not in names
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a source with the suffix .tif is not examined")
 def test_mask_below_a_remote_vrt_with_the_suffix_of_a_tiff_is_verified(tmp_path, server_url):
     write_masked_raster(tmp_path / "a.tif")
     write_vrt(tmp_path / "inner.tif", f"/vsicurl/{server_url}/a.tif")
     path = write_vrt(tmp_path / "a.vrt", f"/vsicurl/{server_url}/inner.tif", uses_mask=False)
     with open_masked(path, CHUNKS) as opened:
         assert_mask_survives_fault(opened, tmp_path / "a.tif.msk.outage")
+
+
+@pytest.mark.parametrize("first_name", ["0.tif", "inner.tif", "inner.vrt"])
+def test_mosaic_that_overflows_the_pool_is_verified_only_with_a_nested_vrt(
+    tmp_path, server_url, monkeypatch, first_name
+):
+    """Each source is one row. The read omits the last, which does not exist."""
+    write_masked_raster(tmp_path / "a.tif")
+    for row in range(110):
+        os.link(tmp_path / "a.tif", tmp_path / f"{row}.tif")
+    if has_nested_vrt := first_name != "0.tif":
+        write_vrt(tmp_path / first_name, f"/vsicurl/{server_url}/a.tif")
+    else:
+        monkeypatch.delattr(remote_rasters.RemoteRaster, "_read_with_source_masks")
+    names = {0: first_name}
+    sources = "".join(
+        f"<SimpleSource><SourceFilename>/vsicurl/{server_url}/{names.get(row, f'{row}.tif')}</SourceFilename>"
+        f'<SourceProperties RasterXSize="{SIZE}" RasterYSize="{SIZE}" DataType="Byte"/>'
+        + "".join(f'<{name}Rect xOff="0" yOff="{row}" xSize="64" ySize="1"/>' for name in ("Src", "Dst"))
+        + "</SimpleSource>"
+        for row in [*range(110), SIZE * 2]
+    )
+    (path := tmp_path / "a.vrt").write_text(
+        f'<VRTDataset rasterXSize="64" rasterYSize="{SIZE * 4}"><VRTRasterBand dataType="Byte" band="1">'
+        f"<NoDataValue>0</NoDataValue>{sources}</VRTRasterBand></VRTDataset>"
+    )
+    with open_masked(path, None) as opened:
+        (tmp_path / "a.tif.msk.outage").touch()
+        with pytest.raises(OSError, match="mask") if has_nested_vrt else ExitStack():
+            assert (opened[0, :110].values == 1).all()
 
 
 @pytest.mark.parametrize("form", ["vrt", "streaming"])

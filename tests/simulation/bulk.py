@@ -82,7 +82,7 @@ class SimulatedBulk:
             end for end in (process, owner.process) if end in self._cluster.transfer_killers
         ]:
             for end in killing_nodes:
-                end.machine.machine.health.record_failure(1.0)
+                end.machine.machine.handle_transfer_crash(1.0)
         elif self._random.random() >= self.failure_probability:
             data = self._read_source(owner, read.source)
         if data is None or (self.open_reads[read] and self._random.random() < 0.5):

@@ -41,7 +41,15 @@ class DrainableNode(SimulatedNode):
 
 
 class SimulatedCluster:
-    def __init__(self, seed, node_count=None, mean_task_time=None, memory_bytes=None, domain_count=0):
+    def __init__(
+        self,
+        seed,
+        node_count=None,
+        mean_task_time=None,
+        memory_bytes=None,
+        domain_count=0,
+        executor_counts=(1, 1, 2),
+    ):
         """With domain_count, each node has its own host, and the hosts have that many labels."""
         self.scheduler = Scheduler(seed)
         random = self._random = self.scheduler.random
@@ -68,6 +76,7 @@ class SimulatedCluster:
         self._memory_bytes = memory_bytes or random.choice([1 << 10, 1 << 20, 1 << 20])
         self._numbers = count(1)
         self._domain_count = domain_count
+        self._executor_counts = executor_counts
         self._deadline = PROGRESS_TIMEOUT
         node_count = node_count or random.choice([2, 3, 3, 4, 4, 5, 7])
         self._host_count = random.choice([1, 2, 3, node_count])
@@ -79,7 +88,7 @@ class SimulatedCluster:
     def add_node(self):
         number = next(self._numbers)
         host = f"host-{number if self._domain_count else number % self._host_count}"
-        executor_count = self._random.choice([1, 1, 2])
+        executor_count = self._random.choice(self._executor_counts)
         self.start_node(f"node-{number}", f"node:{number}", host, executor_count, NodeDisk())
 
     def start_node(self, node_id, address, host, executor_count, disk):
@@ -98,6 +107,7 @@ class SimulatedCluster:
     def start_driver(self, settings):
         self.backend = SimulatedBackend(self, f"driver-{next(self._numbers)}", settings)
         driver_adapter.observe_cuts(self.backend.core, self._check_copies)
+        driver_adapter.observe_advances(self.backend.core, driver_adapter.check_running_versions)
         self.snapshot_checker = SnapshotChecker(self.backend.core)
         driver_adapter.observe_cuts(self.backend.core, self.snapshot_checker.check_cut)
         return self.backend

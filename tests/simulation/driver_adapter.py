@@ -13,6 +13,7 @@ from reorder.driver.core import (
     replay_plan,
 )
 from reorder.driver.entry import Load
+from tests.simulation.block_stores import Violation
 
 FREQUENT_FUSION_CONSTANTS = (
     (fusion_policy, "FAST_SECONDS_PER_BLOCK", 10),
@@ -81,6 +82,29 @@ def observe_cuts(core, on_cut):
 
     request_commit = core.link.request_commit
     core.link.request_commit = request_observed_commit
+
+
+def check_running_versions(core):
+    """A node waits forever for a block of a version that is freed while a launch uses it."""
+    for entry in core.window.running:
+        inputs = [version for record in entry.records for version in record.inputs]
+        if not all(version.id for version in (*inputs, *entry.get_output_versions())):
+            raise Violation(f"a version of the running launch at position={entry.position} has been freed")
+
+
+def is_consuming_cache(core):
+    return any(entry.cache_plan and entry.cache_plan.consumed for entry in core.window.running)
+
+
+def observe_advances(core, on_advance):
+    """Call on_advance(core) after each step of the pipeline."""
+
+    def advance_observed_core(now):
+        advance(now)
+        on_advance(core)
+
+    advance = core.advance
+    core.advance = advance_observed_core
 
 
 def get_admitted_loads(core):

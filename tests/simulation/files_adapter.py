@@ -18,7 +18,15 @@ from reorder.protocol.version import encode_dtype
 
 def open_source(source, chunks, file_chunks=None):
     """Do for a source_files.SimulatedSource what from_zarr does for a store."""
-    shape, dtype = (source.size, source.size), np.dtype(np.int64)
+    return _open_array(source, (source.size, source.size), np.dtype(np.int64), chunks, file_chunks)
+
+
+def open_maps(source):
+    """Return the floats of source, which has a shape, with one file chunk per index of the first axis."""
+    return _open_array(source, source.shape, np.dtype(float), (1, -1, -1), (1, -1, -1))
+
+
+def _open_array(source, shape, dtype, chunks, file_chunks):
     with get_session().begin_launch("from_zarr") as launch:
         grid = file_chunks and normalize_chunks(file_chunks, shape, dtype)
         expression = Source(shape, encode_dtype(dtype), pack_importable(source), grid, is_verified=True)

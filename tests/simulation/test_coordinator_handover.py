@@ -106,7 +106,8 @@ def test_node_that_restarts_during_its_drain_holds_shards_again(cluster):
     assert cluster.get_record().shards[0].holders[0] == "node-0"
 
 
-def test_old_shards_move_to_a_joined_node_once_the_driver_is_idle(cluster):
+@pytest.mark.parametrize("has_effects", [False, True])
+def test_old_shards_move_to_a_joined_node_once_the_driver_is_idle(cluster, has_effects):
     driver, old_count = cluster.drivers[0], len(cluster.get_record().shards)
     version = Version(1, "<f8", (((1, old_count),),), Placement(old_count, old_count, 0), 1)
     driver.link.request_commit(1, Cut(1, [version]))
@@ -117,6 +118,11 @@ def test_old_shards_move_to_a_joined_node_once_the_driver_is_idle(cluster):
     cluster.scheduler.run_for(10)
     assert not any(shard.holders[0] == "node-6" for shard in cluster.get_record().shards[:old_count])
     driver.link.has_uncommitted_work = False
+    if has_effects:  # The launch began after the tick that updates has_uncommitted_work.
+        driver.link.set_uncommitted_effects(True)
+        cluster.scheduler.run_for(30)
+        assert driver.link.are_effects_paused and cluster.get_record().epoch == 2
+        driver.link.set_uncommitted_effects(False)
     wait_for_views(cluster, 3)
     moved_shards = [
         shard for shard in cluster.get_record().shards[:old_count] if shard.holders[0] == "node-6"

@@ -2,12 +2,14 @@
 
 import gc
 from contextlib import suppress
+from math import inf
 from random import Random
 
 import numpy as np
 import pytest
 
 import reorder as ro
+from reorder.node.scheduling import scheduler
 from reorder.primitives.expressions import Source
 from reorder.primitives.payload import pack_importable
 from reorder.protocol.version import encode_dtype
@@ -126,6 +128,70 @@ def test_cancelled_refill_loses_nothing(seed):
         session.commit()
         session.backend.sleep(1)
         assert not run.cluster.find_leaks()
+
+
+class HungStore:
+    def __getitem__(self, slices):
+        kernels.TaskCapture.state.stall_seconds = inf
+        return VALUES[slices]
+
+
+@pytest.mark.parametrize("seed", mark_long_seeds(range(10), 2))
+def test_refill_from_a_hung_store_ends_after_one_timeout(seed, monkeypatch):
+    monkeypatch.setattr(scheduler, "REFILL_TIMEOUT", timeout := 20.0)
+    run = DurableRun(seed, node_count=3)
+    with run.connect() as session:
+        arrays = [ro.asarray(VALUES, chunks=2).persist() for _ in range(4)]
+        write_checkpoint(session, arrays[0], VALUES)
+        source = Source(
+            VALUES.shape, encode_dtype(VALUES.dtype), pack_importable(HungStore()), is_verified=True
+        )
+        session.channel.add_refill_sources("hung", [(array.get_expression(), source) for array in arrays])
+        run.restart_nodes(keeps_disks=False)
+        start_time = session.backend.get_time()
+        np.testing.assert_array_equal(arrays[0].compute(), VALUES)
+        assert timeout < session.backend.get_time() - start_time < 2 * timeout
+        for array in arrays[1:3]:
+            with pytest.raises(ro.DataLostError):
+                array.compute()
+        result = ro.asarray(VALUES, chunks=2).map_blocks(kernels.transform_tile, step=1, dtype=np.int64)
+        np.testing.assert_array_equal(result.compute(), 3 * VALUES + 1)
+
+
+class SlowStore:
+    read_seconds = 0.0
+
+    def __getitem__(self, slices):
+        kernels.TaskCapture.state.stall_seconds = self.read_seconds
+        return VALUES[slices]
+
+
+@pytest.mark.parametrize("seed", mark_long_seeds(range(10), 1))
+@pytest.mark.parametrize("uses_launch", [False, True])
+def test_next_use_repeats_a_refill_that_has_timed_out(uses_launch, seed, monkeypatch):
+    monkeypatch.setattr(scheduler, "REFILL_TIMEOUT", 10.0)
+    monkeypatch.setattr(SlowStore, "read_seconds", 11.0)
+    run = DurableRun(seed, node_count=3)
+
+    def check_values(array):
+        if uses_launch:
+            array = array.map_blocks(kernels.transform_tile, step=1, dtype=np.int64)
+        np.testing.assert_array_equal(array.compute(), 3 * VALUES + 1 if uses_launch else VALUES)
+
+    with run.connect() as session:
+        arrays = [ro.asarray(VALUES, chunks=2).persist() for _ in range(2)]
+        source = Source(
+            VALUES.shape, encode_dtype(VALUES.dtype), pack_importable(SlowStore()), is_verified=True
+        )
+        session.channel.add_refill_sources("slow", [(array.get_expression(), source) for array in arrays])
+        run.restart_nodes(keeps_disks=False)
+        for _ in range(2):
+            with pytest.raises(ro.DataLostError, match=r"REFILL_TIMEOUT=10.0 s.*ro\.restore\('slow'\)"):
+                check_values(arrays[0])
+            session.commit()
+        SlowStore.read_seconds = 1.0
+        for array in arrays:
+            check_values(array)
 
 
 def assign_slice(array, other, random):

@@ -4,6 +4,7 @@ from math import inf
 
 import pytest
 
+from reorder.coordinator.effect_pause import EffectPause
 from reorder.driver.core import cut_policy
 from tests.simulation.system import run_seed
 
@@ -27,4 +28,6 @@ def test_seed_agrees_with_the_model(monkeypatch, seed, scenario_name, counter_na
     run_seed(seed, scenario_name)
     # The seeds failed with timed cuts that depended on the wall time alone, which this value restores.
     monkeypatch.setattr(cut_policy, "REPLAY_STEP_SECONDS", inf)
+    # They also failed without the messages of an effect pause, whose delays draw from the same generator.
+    monkeypatch.setattr(EffectPause, "admit_epoch", lambda self, now, timeout=inf: True)
     assert run_seed(seed, scenario_name)[counter_name] > 0

@@ -8,17 +8,20 @@ import numpy as np
 import pytest
 
 import reorder as ro
+from reorder.coordinator import handover
 from reorder.driver.settings import Settings
+from reorder.primitives.stage import Stage, make_decoder
 from tests.simulation import front_end_adapter, kernels
 from tests.simulation.cluster import SimulatedCluster
 from tests.support import mark_long_seeds
 
 TILE_COUNT = 12
+decode_stage = make_decoder(Stage)
 
 
 class EffectRun:
-    def __init__(self, seed, mean_task_time=0.02):
-        self.cluster = SimulatedCluster(seed, 3, mean_task_time, memory_bytes=1 << 20)
+    def __init__(self, seed, mean_task_time=0.02, domain_count=0, node_count=3):
+        self.cluster = SimulatedCluster(seed, node_count, mean_task_time, 1 << 20, domain_count)
         self.run_counts = Counter()
         self.cluster.on_task = self._record_task
 
@@ -26,7 +29,9 @@ class EffectRun:
         self.run_counts.update(state.tile_runs)
         epochs = {}
         for request in self.get_running_effects():
-            assert epochs.setdefault(request.block, request.epoch) == request.epoch
+            # The block of a subtask is an index into a grid of its own.
+            for tile in range(*decode_stage(request.stage).loop.get_tile_ranges(request.block)[0]):
+                assert epochs.setdefault(tile, request.epoch) == request.epoch
 
     @contextmanager
     def connect(self, **settings):
@@ -120,7 +125,8 @@ def test_interrupted_wait_for_effects_leaves_the_error_to_the_next_sync_point():
             session.sync()
 
 
-def test_join_repeats_no_finished_fast_tile():
+def test_join_repeats_no_finished_fast_tile(monkeypatch):
+    monkeypatch.setattr(handover, "COMMIT_TIMEOUT", 0)  # Otherwise the join follows the launch.
     run = EffectRun(0, mean_task_time=0.0001)
     with run.connect(mode="deferred") as session:
         _result = launch_tiles(seconds=0.005, slow=[(TILE_COUNT - 1,)])

@@ -240,6 +240,60 @@ def test_error_that_a_coroutine_has_awaited_is_not_raised_again_after_a_retry(ru
     assert run.total.compute().tolist() == [1, 2, 3]
 
 
+async def await_failed_commit(run):
+    await asyncio.to_thread(fail_commit, run)
+
+
+async def catch_failed_commit(run):
+    with pytest.raises(ro.ClusterMemoryError):
+        await await_failed_commit(run)
+
+
+async def ignore_failed_task(run):
+    await asyncio.wait([task := asyncio.create_task(await_failed_commit(run))])
+    task.exception()
+
+
+@pytest.mark.parametrize(
+    "create_coroutine",
+    [
+        ignore_failed_task,
+        lambda run: asyncio.to_thread(handle_failed_commit, run),
+        lambda run: asyncio.to_thread(asyncio.run, catch_failed_commit(run)),
+    ],
+    ids=["ignored task", "handled in the worker", "handled in another event loop"],
+)
+def test_thread_of_an_event_loop_gets_an_error_that_no_coroutine_of_it_has_caught(run, create_coroutine):
+    increment_total(run)
+    asyncio.run(create_coroutine(run))
+    with pytest.raises(ro.ClusterMemoryError):
+        sync_client(run)
+    sync_client(run)
+
+
+def test_task_gets_an_error_that_another_task_of_its_event_loop_has_caught(run):
+    async def increment_and_sync():
+        increment_total(run)
+        await asyncio.create_task(catch_failed_commit(run))
+        with pytest.raises(ro.ClusterMemoryError):
+            sync_client(run)
+
+    asyncio.run(increment_and_sync())
+    assert run.total.compute().tolist() == [0, 1, 2]
+
+
+def test_main_thread_gets_an_error_that_it_has_ignored_as_a_result(run):
+    def return_error():
+        with pytest.raises(ro.ClusterMemoryError) as caught:
+            fail_commit(run)
+        return caught.value
+
+    increment_total(run)
+    call_in_thread(return_error)
+    with pytest.raises(ro.ClusterMemoryError):
+        sync_client(run)
+
+
 EXIT_SCRIPT = """
 import atexit
 from tests.simulation.test_thread_rollbacks import *

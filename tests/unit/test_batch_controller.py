@@ -181,3 +181,16 @@ def test_slowly_failing_replacements_are_not_submitted_forever(site, has_hung):
             site.start_job(job_id, node_count=0) if has_hung else site.stop_job(job_id, FAILED)
         site.advance_clock(800)
     assert len(site.reports) == 2 + 7
+
+
+def test_pause_between_drains_does_not_outlast_the_wall_time(site):
+    site.controller.scale_jobs(4)
+    for job_id in "34":
+        site.start_job(job_id)
+    site.advance_clock(WALLTIME - 100)
+    site.advance_clock(90)
+    assert site.get_member_job_ids() == {"3", "4"}
+    for job_id in "56":
+        site.start_job(job_id)
+        site.advance_clock(4)
+    assert site.get_member_job_ids() == {"5", "6"}

@@ -114,6 +114,31 @@ def test_slurm_commands_follow_the_cluster_of_the_submission(monkeypatch):
     assert "--clusters=other" in commands[1]
 
 
+def test_later_jobs_go_to_the_slurm_cluster_of_the_first(monkeypatch):
+    commands = set_outputs(monkeypatch, *[(0, f"{number};other\n", "") for number in (7, 8)])
+    scheduler = SlurmScheduler()
+    assert [scheduler.submit_job("#SBATCH --clusters=all") for _ in range(2)] == ["7", "8"]
+    assert "--clusters=other" in commands[1]
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_job_that_runs_in_another_cluster_of_a_federation_has_not_ended(monkeypatch, step):
+    lines = ["67108871|REVOKED|0:00|1:00:00|None\n", "67108871|RUNNING|0:10|1:00:00|None\n"]
+    commands = set_outputs(monkeypatch, (0, lines[0], ""), (0, "".join(lines[::step]), ""))
+    reports = SlurmScheduler().list_jobs(["67108871"])
+    assert reports == {"67108871": JobReport(Phase.STARTING, "RUNNING", "", 10, 3600)}
+    assert "--sibling" in commands[1]
+
+
+def test_pbs_job_is_followed_to_the_server_to_which_it_has_moved(monkeypatch):
+    history = "".join(f"Job Id: {number}.server\n    job_state = M\n\n" for number in (1, 2))
+    moved_output = (35, "Job Id: 1.server\n    job_state = R\n", "qstat: 2.server Job has finished\n")
+    commands = set_outputs(monkeypatch, (0, history, ""), moved_output)
+    reports = PBSScheduler().list_jobs(["1.server", "2.server"])
+    assert {key: report.phase for key, report in reports.items()} == {"1": Phase.STARTING}
+    assert commands[1] == ["qstat", "-f", "1.server", "2.server"]
+
+
 def test_qstat_output_is_parsed_despite_a_forgotten_job(monkeypatch):
     set_outputs(monkeypatch, (153, QSTAT_OUTPUT, "qstat: Unknown Job Id 10.server\n"))
     reports = PBSScheduler().list_jobs(["10.server", "11.server", "12.server"])
@@ -129,6 +154,8 @@ def test_qstat_output_is_parsed_despite_a_forgotten_job(monkeypatch):
         ("Job run at Mon Jan 04 on (n1:ncpus=1) and terminated by Scheduler@server", 0, True),
         ("Job run at Mon Jan 04 on (n1:ncpus=1) and terminated by Scheduler@server", 271, True),
         ("Job run at Mon Jan 04 on (n1:ncpus=1) and terminated by user@login", 271, False),
+        ("Job run at Mon Jan 04 on (n1:ncpus=1) and terminated by user@login", 137, False),
+        ("Job run at Mon Jan 04 on (n1:ncpus=1) and failed", 265, True),
         ("Not Running: Can't preempt enough work to run job and terminated", 0, False),
     ],
 )

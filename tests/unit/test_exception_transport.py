@@ -11,9 +11,16 @@ import numpy as np
 import pytest
 
 from reorder.errors import RemoteTaskError
-from reorder.primitives.exceptions import MAX_ENCODED_BYTES, decode_exception, encode_exception
+from reorder.primitives.exceptions import (
+    MAX_ENCODED_BYTES,
+    decode_exception,
+    encode_exception,
+    has_omitted_values,
+)
 from reorder.primitives.kernel_results import DtypeMismatchError
 from reorder.primitives.payload import pack_object
+from reorder.protocol.messages import FaultKind, TaskFault
+from reorder.protocol.tree import Watermark
 
 REMOTE_PROGRAM = """
 import pickle, sys
@@ -131,7 +138,35 @@ def test_oversized_values_and_long_chains_are_bounded():
         error.__cause__ = cause
     decoded = round_trip(error)
     assert type(decoded) is ValueError
-    assert "truncated from 1000000 characters" in decoded.args[0]
+    assert "truncated from 1000000 characters" in str(decoded.args[0])
+
+
+@pytest.mark.parametrize("use", [len, np.asarray, lambda value: value == 0, lambda value: value.sum()])
+def test_value_above_the_limit_raises_when_it_is_used(use):
+    decoded = round_trip(ValueError(np.ones(100_000)))
+    assert str(decoded).startswith("array([1., ")
+    with pytest.raises((TypeError, AttributeError), match="too large to send"):
+        use(decoded.args[0])
+
+
+def test_misspelled_attribute_of_a_tile_needs_no_second_transfer():
+    assert not has_omitted_values(encode_exception(catch_error(lambda: np.ones(100_000).maen)))
+
+
+def test_node_sends_large_values_only_for_the_fault_that_a_squash_names():
+    node, parent = Watermark(), Watermark()
+    for watermark in (node, parent):
+        watermark.open_command(1, [])
+    for tile in (5, 3):
+        node.record_fault(TaskFault((1, 0, tile), FaultKind.EXCEPTION, b"short", b"full %d" % tile))
+        parent.record_fault(node.fault)
+    node.finish_command(1)
+    parent.finish_command(1)
+    for tile, expected in [(5, (b"short", b"", True)), (3, (b"full 3", b"", False))]:
+        parent.squash_commands((1, 0, tile))
+        node.squash_commands((1, 0, tile))
+        parent.record_fault(node.fault)
+        assert parent.fault == TaskFault((1, 0, 3), FaultKind.EXCEPTION, *expected)
 
 
 def test_recursion_error_keeps_the_outermost_and_innermost_frames():

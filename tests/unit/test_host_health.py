@@ -114,19 +114,6 @@ def test_node_that_fails_the_probe_without_delaying_a_launch_keeps_its_shards():
     assert cluster.run_for(100) == []
 
 
-def test_shards_do_not_move_for_speed_while_functions_have_side_effects():
-    def run_effect():
-        cluster.nodes[0].metrics.effect_count += 1
-
-    cluster = ModelCluster()
-    slow_down(cluster.nodes[1])
-    assert cluster.run_for(60, run_effect) == []
-    assert [node_ids for _, node_ids in cluster.run_for(10)] == [["node-1"]]
-    cluster.nodes[1].slowdown = 1
-    assert cluster.run_for(300, run_effect) == []
-    assert [node_ids for _, node_ids in cluster.run_for(10)] == [[]]
-
-
 def test_large_cluster_returns_shards_only_when_it_is_idle():
     cluster = ModelCluster(100, 100)
     assert [node_ids for _, node_ids in run_with_overloaded_node(cluster, 300)] == [["node-1"]]

@@ -30,7 +30,7 @@ def start_node_read(network, bulk, report_suspect):
 
 def start_driver_read(network, bulk, report_suspect):
     reader, request = BlockReader(network, bulk, report_suspect), ReadRequest([(VERSION, REGION)])
-    reader.send_pulls(request, Mock(view=VIEW))
+    reader.send_pulls(request, VIEW)
     return reader, lambda: not request.missing_parts
 
 

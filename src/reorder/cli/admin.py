@@ -80,6 +80,7 @@ def stop_cluster(connection_file: Path, timeout: float) -> None:
     """Stop the coordinators and the nodes. For a cluster from `reorder up`, wait until they have exited.
 
     The exit status is 0 only if each node with a data directory has confirmed the write of its blocks.
+    A cluster with --checkpoint first detaches its client and writes the published names.
     """
     data_directory = connection_file.resolve().parent
     # The launcher of a LocalCluster outlives its servers. Only that of a command has a link to the file.
@@ -87,7 +88,14 @@ def stop_cluster(connection_file: Path, timeout: float) -> None:
     connection = read_connection_file(connection_file)
     server_directories = find_running_servers(data_directory, connection.credentials)
     stop_timeout = timeout + 2 * STOP_GRACE_SECONDS
+    checkpoint_failure = None
+    if connection.checkpoint is not None:
+        from reorder.cli.checkpoint_standby import write_final_checkpoint  # It imports the client.
+
+        if not write_final_checkpoint(str(connection_file), timeout):
+            checkpoint_failure = f"its final checkpoint at {connection.checkpoint.url} was not written"
     failure = shut_down_cluster(connection, timeout, stop_timeout, partial(click.echo, err=True))
+    failure = "\n".join(filter(None, [checkpoint_failure, failure])) or None
     # The locks only tell when the directories can be used again.
     if not _wait_for_locks(server_directories, stop_timeout):
         raise ClusterError(f"the cluster in {data_directory} accepted the request but is still running")

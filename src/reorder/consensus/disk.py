@@ -4,6 +4,7 @@ import asyncio
 import fcntl
 import logging
 import os
+import secrets
 import threading
 import time
 from collections.abc import Callable
@@ -13,12 +14,13 @@ from pathlib import Path
 from queue import SimpleQueue
 from typing import NamedTuple
 
-from reorder.durability import make_descriptor_check
+from reorder.durability import check_ownership, make_descriptor_check
 from reorder.linux import UNSUPPORTED_LOCK_ERRNOS, read_boot_id
 
 logger = logging.getLogger(__name__)
 
 LOG_FILE_NAME = "record.log"
+NEW_LOG_PATTERN = "record*.new"
 RETRY_INTERVAL = 0.5
 WRITE_TIMEOUT = 45.0
 MIN_BYTES_PER_SECOND = 1 << 18
@@ -139,6 +141,7 @@ class FileDisk:
                 data = self._log_path.read_bytes()[: self._synced_bytes] + data
             self._replace_log(data)
         else:
+            check_ownership()
             _write_data(self._log_descriptor, data)
         stamp = self._make_stamp() if writes[-1].is_voting else bytes(_STAMP_BYTES)
         os.pwrite(self._stamp_descriptor, stamp, 0)
@@ -146,15 +149,20 @@ class FileDisk:
             os.fsync(self._directory_descriptor)
         else:
             os.fdatasync(self._log_descriptor)
+        check_ownership()
         self._synced_bytes = len(data) + (0 if is_replacement else self._synced_bytes)
 
     def _replace_log(self, data: bytes) -> None:
+        check_ownership()
         self._check_directory()
-        temporary_path = self._log_path.with_suffix(".new")
-        descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
+        for path in list(self._log_path.parent.glob(NEW_LOG_PATTERN)):  # A crash has left it.
+            path.unlink(missing_ok=True)
+        temporary_path = self._log_path.with_name(NEW_LOG_PATTERN.replace("*", f".{secrets.token_hex(8)}"))
+        descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
         try:
             _write_data(descriptor, data)
             os.fdatasync(descriptor)
+            check_ownership()
             os.replace(temporary_path, self._log_path)
             descriptor, self._log_descriptor = self._log_descriptor, descriptor
         except OSError:

@@ -168,7 +168,7 @@ def _send_request(
 ) -> AdminReply:
     """Repeat request to every replica until describe_unmet_condition returns None for a leader's reply."""
     is_cancelled = threading.Event()
-    coroutine = _poll_replicas(connection, request, timeout, describe_unmet_condition, is_cancelled)
+    coroutine = poll_replicas(connection, request, timeout, describe_unmet_condition, is_cancelled)
     # An interrupted request must not be repeated after a later one.
     return run_in_thread(coroutine, is_cancelled.set)
 
@@ -211,7 +211,7 @@ async def request_from_each(
     return replies
 
 
-async def _poll_replicas(
+async def poll_replicas(
     connection: ConnectionInfo,
     request: AdminRequest,
     timeout: float,

@@ -15,6 +15,7 @@ from reorder.coordinator.record import Record, RecordCommand
 from reorder.protocol.cluster import Shutdown
 from reorder.protocol.coordination import (
     AdminRequest,
+    CatalogRequest,
     ClientRequest,
     DrainRequest,
     FindLeader,
@@ -129,6 +130,8 @@ class Coordinator:
             self._network.send(peer, NotLeader(self.replica.log.get_addresses(), error))
         elif isinstance(message, StatusRequest):
             self._network.send(peer, self.leader.get_status(now, self._get_cpu_time()))
+        elif isinstance(message, CatalogRequest):
+            self._network.send(peer, self.leader.select_catalog(message))
         elif isinstance(message, DrainRequest):
             self._network.send(peer, self.leader.request_drain(message, now))
         elif isinstance(message, ReplaceRequest):

@@ -5,7 +5,13 @@ from collections.abc import Mapping
 from reorder.coordinator.config import ClusterSettings
 from reorder.coordinator.record import Record
 from reorder.coordinator.session import CONFLICT_TIMEOUT, SUSPECT_TIMEOUT, PeerSession, find_software_mismatch
-from reorder.protocol.coordination import HEARTBEAT_INTERVAL, DriverHeartbeat
+from reorder.errors import SHUTDOWN_MESSAGE
+from reorder.protocol.coordination import (
+    FINAL_DRIVER_PREFIX,
+    HEARTBEAT_INTERVAL,
+    STANDBY_DRIVER_PREFIX,
+    DriverHeartbeat,
+)
 
 
 class DriverSlot:
@@ -65,6 +71,8 @@ class DriverSlot:
         if heartbeat.epoch > record.epoch:
             return None  # This leader has been deposed.
         if self._is_displaced(peer):
+            if (record.last_driver or "").startswith(FINAL_DRIVER_PREFIX):
+                return SHUTDOWN_MESSAGE
             return f"driver {peer} was detached, and driver {record.last_driver} has attached since"
         # After an upgrade, the record lists the members of the previous run, which have no session.
         members = [member for member in record.members.values() if member.address in self._sessions]
@@ -73,7 +81,10 @@ class DriverSlot:
             if mismatch := find_software_mismatch(heartbeat.identity.software, software):
                 return f"this client runs {mismatch[0]}, but {owner} runs {mismatch[1]}"
         incumbent = self._sessions.get(record.driver or "")
-        if incumbent and incumbent.has_responded_after(self._sessions[peer].start_time + CONFLICT_TIMEOUT):
+        is_standby_attached = (record.driver or "").startswith(STANDBY_DRIVER_PREFIX)
+        if peer.startswith(FINAL_DRIVER_PREFIX) and not is_standby_attached:
+            self.mark_lost(record.driver, "the cluster is shutting down")
+        elif incumbent and incumbent.has_responded_after(self._sessions[peer].start_time + CONFLICT_TIMEOUT):
             return (
                 "the cluster serves one client at a time; first close the attached driver "
                 f"{record.driver} in {self.get_driver_process()}"

@@ -9,11 +9,14 @@ node waits until the driver is idle. A drain is two epochs:
 A node that is unhealthy, or whose disk has failed or is full, takes only the first step. A node gets its
 shards back if the cause of its drain ends or, unless it got SIGTERM, if fewer than replica_count other
 members remain.
+
+Each move, and each join, first waits for an EffectPause, unless a running launch may depend on it.
 """
 
 from collections.abc import Mapping
 from math import inf
 
+from reorder.coordinator.effect_pause import EffectPause
 from reorder.coordinator.health import HealthMonitor
 from reorder.coordinator.record import Record
 from reorder.coordinator.repair import RepairTracker
@@ -26,7 +29,7 @@ from reorder.protocol.coordination import DrainRequest, DriverHeartbeat, NodeHea
 DRAIN_DEBOUNCE = 0.1
 """Notices of preemption reach many nodes at once."""
 COMMIT_TIMEOUT = 10.0
-"""A drain waits at most this long for the driver to commit."""
+"""A join, or a step of a drain, waits at most this long for the driver to commit."""
 REQUEST_TIMEOUT = 5.0
 """A new leader waits this long to learn the cause of a drain that is in the record."""
 ABANDONED_DRAIN_TIMEOUT = 20.0
@@ -57,6 +60,9 @@ class Handover:
         self._shortages = ShortageTracker(record, repair)
         self._shortage_deadline = 0.0
         self.health = HealthMonitor(record)
+        self.effect_pause = EffectPause(record, sessions)
+        self._may_lack_copies = True
+        """Once it is false, only an epoch can change that."""
         self._selected_ids: set[str] = set()
         """Members that should hold no shard."""
         self._leaving_ids: set[str] = set()
@@ -77,6 +83,10 @@ class Handover:
     def has_receivers(self) -> bool:
         """Whether any member stays to take over the data."""
         return not all(map(self.is_draining, self._record.members))
+
+    @property
+    def is_drain_waiting(self) -> bool:
+        return not self._requested_ids.isdisjoint(self._leaving_ids) and self.has_receivers
 
     @property
     def are_all_members_stopping(self) -> bool:
@@ -104,6 +114,8 @@ class Handover:
                 self._full_ids.discard(node_id)
         self._shortages.handle_epoch()
         self.health.handle_epoch()
+        self.effect_pause.end_request()
+        self._may_lack_copies = True
         self._members, self._request_time = dict(members), inf
         self._select_members(now)
         self._rebalance_deadline, self._balanced_shard_count = now + REBALANCE_INTERVAL, 0
@@ -190,29 +202,51 @@ class Handover:
         if self.requests_commit:
             return None
         unavailable_ids = self._selected_ids | self.disk_errors.keys()
-        shards = self._shortages.plan_relief(unavailable_ids, now) or self._shortages.plan_demotion(now)
-        return self._shortages.plan_promotion() if shards is None and self._is_driver_idle(-inf) else shards
+        return self._shortages.plan_relief(unavailable_ids, now) or self._shortages.plan_demotion(now)
+
+    def admit_join(self, now: float) -> bool:
+        """A pending join delays every move of shards, so it does not wait while one is due."""
+        return (
+            self.effect_pause.admit_epoch(now, COMMIT_TIMEOUT)
+            or self._lacks_holders(now)
+            or bool(self.get_starting_ids(now))
+        )
+
+    def _lacks_holders(self, now: float) -> bool:
+        """Return whether a commit or a drain may be unable to finish without a further holder."""
+        record = self._record
+        self._may_lack_copies = self._may_lack_copies and any(
+            len(shard.holders) < record.replica_count
+            or any(node_id not in record.members for node_id in shard.former_holders)
+            for shard in record.shards
+        )
+        return self._may_lack_copies or not self.has_receivers or self._shortages.has_shortage(now)
 
     def get_cancelled_ids(self, now: float) -> list[str]:
         """Return the members that should get their shards back now."""
         if now - self._start_time < REQUEST_TIMEOUT:
             return []
-        return [node_id for node_id in self._record.draining_ids if node_id not in self._selected_ids]
+        node_ids = [node_id for node_id in self._record.draining_ids if node_id not in self._selected_ids]
+        is_due = node_ids and (self.effect_pause.admit_epoch(now) or self._lacks_holders(now))
+        return node_ids if is_due else []
 
     def get_starting_ids(self, now: float) -> list[str]:
-        """Return the members whose shards should move now. Their fault may be what delays the commit."""
-        is_due = self._requested_ids and (
-            not self._requested_ids.isdisjoint(
-                self._full_ids.union(self.disk_errors, self.health.demoted_ids)
-            )
-            or (
-                now - self._last_request_time >= DRAIN_DEBOUNCE
-                and (self._has_driver_committed(now) or self._is_committed_data_endangered())
-            )
-        )
-        return sorted(self._requested_ids) if is_due and self.has_receivers else []
+        """Return the members whose shards should move now."""
+        is_due = self._requested_ids and self.has_receivers and self._is_move_due(self._requested_ids, now)
+        return sorted(self._requested_ids) if is_due else []
 
-    def get_drained_ids(self) -> list[str]:
+    def _is_move_due(self, node_ids: set[str], now: float) -> bool:
+        if not node_ids.isdisjoint(self._full_ids.union(self.disk_errors, self.health.blocking_ids)):
+            return True  # Their fault may be what delays the commit.
+        is_drain = now - self._last_request_time >= DRAIN_DEBOUNCE and bool(node_ids & self._leaving_ids)
+        if is_drain and (now - self._request_time >= COMMIT_TIMEOUT or self._is_committed_data_endangered()):
+            return True
+        is_demotion = bool(node_ids & self.health.demoted_ids)
+        # A drain requests the pause first: a launch that began during its wait could run at its timeout.
+        is_paused = (is_demotion or is_drain) and self.effect_pause.admit_epoch(now)
+        return is_paused and (is_demotion or self._has_driver_committed())
+
+    def get_drained_ids(self, now: float) -> list[str]:
         """Return the members that may leave now."""
         record = self._record
         if not (node_ids := [node_id for node_id in record.draining_ids if node_id in self._leaving_ids]):
@@ -223,7 +257,15 @@ class Handover:
             if shard.former_holders and not self._repair.is_copied(number)
             for node_id in shard.former_holders
         }
-        return [node_id for node_id in node_ids if node_id not in needed_ids]
+        node_ids = [node_id for node_id in node_ids if node_id not in needed_ids]
+        return node_ids if node_ids and self.effect_pause.admit_epoch(now, COMMIT_TIMEOUT) else []
+
+    def plan_promotion(self, now: float) -> list[ShardRecord] | None:
+        """Return a map that restores the primaries after a shortage, if that disturbs no work."""
+        if self.requests_commit or self.effect_pause.is_unconfirmed or not self._is_driver_idle(-inf):
+            return None
+        shards = self._shortages.plan_promotion()
+        return shards if shards and self.effect_pause.admit_epoch(now) else None
 
     def plan_rebalancing(self, now: float) -> list[ShardRecord] | None:
         """Return a map that gives joined nodes their share of older arrays, if that disturbs no work."""
@@ -231,6 +273,7 @@ class Handover:
         if (
             now < self._rebalance_deadline
             or self.requests_commit
+            or self.effect_pause.is_unconfirmed
             or record.draining_ids
             or self._shortages.has_relieved_members
             or not self._is_driver_idle(-inf)
@@ -242,10 +285,11 @@ class Handover:
             return None
         members = list(record.members.values())
         shards = spread_old_shards(record.shards, members, old_count, record.shards_per_executor)
-        if shards != record.shards:
-            return shards
-        self._balanced_shard_count = old_count
-        return None
+        if shards == record.shards:
+            self._balanced_shard_count = old_count
+            return None
+        self._rebalance_deadline = now  # The map is planned again when the pause is confirmed.
+        return shards if self.effect_pause.admit_epoch(now) else None
 
     def _find_old_shard_count(self) -> int:
         """Return the least shard count among the placements of the versions that are worth moving."""
@@ -282,12 +326,11 @@ class Handover:
             for shard in self._record.shards
         )
 
-    def _has_driver_committed(self, now: float) -> bool:
+    def _has_driver_committed(self) -> bool:
         # The first cut after the request may have begun before it.
         return (
             self._is_driver_idle(self._request_time)
             or self._record.catalog.cut_number >= self._request_cut_number + 2
-            or now - self._request_time >= COMMIT_TIMEOUT
         )
 
     def _is_driver_idle(self, since: float) -> bool:

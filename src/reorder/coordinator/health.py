@@ -29,6 +29,7 @@ FAILURE_HISTORY_LENGTH = 16
 FAILURE_HISTORY_SECONDS = 600.0
 COMMON_CAUSE_SECONDS = 10.0
 """If too many hosts had a failure within this time, the cause is not a host."""
+RECENT_CRASH_SECONDS = 10.0
 MIN_SUSPECT_UTILIZATION = 0.1
 SUSPECT_UTILIZATION_FACTOR = 1.5
 """A node whose executors are this much busier than those of the median node is probed."""
@@ -57,8 +58,6 @@ MIN_DELAYED_LAUNCH_COUNT = 2
 EPOCH_SECONDS = 2.0
 MOVE_BYTES_PER_SECOND = 100e6
 """With EPOCH_SECONDS, the estimate of how long a move of a node's shards stalls the job."""
-EFFECT_PAUSE_SECONDS = 5.0
-"""A move repeats uncommitted tasks. One that only gains speed waits this long after any with side effects."""
 MIN_BUSY_UTILIZATION = 0.01
 IDLE_SECONDS = 120.0
 """After this long without a task, a move disturbs no job."""
@@ -101,10 +100,17 @@ class _NodeHealth:
         self.lost_seconds = 0.0
         """The time that the job has lost since the demotion, for lack of this node."""
         self.demotion_cost_seconds = 0.0
+        self._demotion_crash_count = 0.0
+        self.transfer_crash_time = -inf
 
     @property
     def is_stuck(self) -> bool:
         return 2 * self.metrics.stuck_executors >= self.member.executor_count
+
+    @property
+    def can_block_launches(self) -> bool:
+        """For a demoted node: whether a launch may be unable to commit until the shards have moved."""
+        return self.is_stuck or self.metrics.transfer_crash_count > self._demotion_crash_count
 
     @property
     def is_saturated(self) -> bool:
@@ -142,6 +148,8 @@ class _NodeHealth:
         self._heartbeat_time = now
         if metrics.failure_count > self.metrics.failure_count and not self.is_demoted:
             self.failures.append((now, metrics))
+        if metrics.transfer_crash_count > previous.transfer_crash_count:
+            self.transfer_crash_time = now
         self.metrics = metrics
         if (seconds := now - self._sample[0]) >= CHECK_INTERVAL:
             utilization = (metrics.task_seconds - self._sample[1]) / (seconds * self.member.executor_count)
@@ -189,6 +197,7 @@ class _NodeHealth:
         self.is_demoted, self.demotion_end_time = True, now + self.demotion_seconds
         self.demotion_cost_seconds = EPOCH_SECONDS + self.estimate_copy_seconds()
         self.delay_seconds = self.lost_seconds = 0.0
+        self._demotion_crash_count = self.metrics.transfer_crash_count
         self.failures.clear()
 
     def is_return_profitable(self) -> bool:
@@ -218,7 +227,7 @@ class HealthMonitor:
         self._record = record
         self._nodes: dict[str, _NodeHealth] = {}
         """By the address of a member."""
-        self._check_time = self._busy_time = self._effect_time = -inf
+        self._check_time = self._busy_time = -inf
         self._subjects: list[_NodeHealth] = []
         self._references: list[_NodeHealth] = []
         self._awaited_nodes: set[_NodeHealth] = set()
@@ -226,6 +235,8 @@ class HealthMonitor:
         self._round_deadline = inf
         self._round_count = 0
         self.demoted_ids: set[str] = set()
+        self.blocking_ids: set[str] = set()
+        """Those of them whose shards must move without waiting for a running launch."""
 
     def handle_epoch(self) -> None:
         members = self._record.members
@@ -242,12 +253,15 @@ class HealthMonitor:
             node = self._nodes[address] = _NodeHealth(heartbeat.member, metrics, now)
         if metrics.probe_count > node.metrics.probe_count:
             self._awaited_nodes.discard(node)
-        if metrics.effect_count > node.metrics.effect_count:
-            self._effect_time = now
         node.record_metrics(metrics, now)
         node.stored_bytes = sum(
             heartbeat.metrics.get(name, 0) for name in ("memory_used_bytes", "spilled_bytes")
         )
+
+    def find_crashing_addresses(self, now: float) -> set[str]:
+        """Return the members whose killed transfer processes explain the failures of their links."""
+        nodes = self._nodes.items()
+        return {address for address, node in nodes if now - node.transfer_crash_time < RECENT_CRASH_SECONDS}
 
     def requests_probe(self, address: str) -> bool:
         return self._nodes.get(address) in self._awaited_nodes
@@ -267,12 +281,10 @@ class HealthMonitor:
         if holders:
             self._record_delays(holders, seconds)
             self._record_losses(holders, seconds, now)
-        has_effects = now - self._effect_time < EFFECT_PAUSE_SECONDS
         is_idle = now - self._busy_time >= IDLE_SECONDS
         for node in self._nodes.values():
             if not node.is_demoted:
-                cause = None if has_effects and not node.is_stuck else node.find_demotion_cause()
-                cause = cause or self._find_failure_cause(node, max_host_count, now)
+                cause = node.find_demotion_cause() or self._find_failure_cause(node, max_host_count, now)
                 is_allowed = not lacks_space and now >= node.demotion_end_time
                 if cause and is_allowed and self._can_demote(node, nodes, max_host_count):
                     node.begin_demotion(now)
@@ -282,7 +294,6 @@ class HealthMonitor:
                 or not self._can_hold_shards(holders, holders, MAX_USAGE_WHILE_DEMOTED)
                 or (
                     now >= node.demotion_end_time
-                    and not has_effects
                     and node.find_lasting_cause() is None
                     and (is_idle or node.is_return_profitable())
                 )
@@ -315,7 +326,9 @@ class HealthMonitor:
                 node.lost_seconds += seconds * utilization * node.member.executor_count / executor_count
 
     def _update_demoted_ids(self) -> None:
-        self.demoted_ids = {node.member.node_id for node in self._nodes.values() if node.is_demoted}
+        nodes = [node for node in self._nodes.values() if node.is_demoted]
+        self.demoted_ids = {node.member.node_id for node in nodes}
+        self.blocking_ids = {node.member.node_id for node in nodes if node.can_block_launches}
 
     def _find_failure_cause(self, node: _NodeHealth, max_host_count: int, now: float) -> str | None:
         if not node.is_failing(now):

@@ -20,8 +20,17 @@ from reorder.coordinator.record import (
 from reorder.coordinator.repair import RepairTracker
 from reorder.coordinator.session import PeerSession
 from reorder.coordinator.view_delivery import ViewSender
-from reorder.protocol.cluster import CutCommitted, HistoryPosition, Rejected, ShardsReleased, Shutdown
+from reorder.protocol.cluster import (
+    Catalog,
+    CutCommitted,
+    HistoryPosition,
+    Rejected,
+    ShardsReleased,
+    Shutdown,
+)
 from reorder.protocol.coordination import (
+    CatalogExcerpt,
+    CatalogRequest,
     ClientRequest,
     ClusterStatus,
     CommitRequest,
@@ -119,6 +128,20 @@ class Leader:
     def request_drain(self, request: DrainRequest, now: float) -> RequestDone:
         return RequestDone(self._handover.handle_request(request, now))
 
+    def select_catalog(self, request: CatalogRequest) -> CatalogExcerpt:
+        catalog, position, prefix = self._record.catalog, self._record.get_position(), request.key_prefix
+        version_ids = catalog.versions if request.version_ids is None else request.version_ids
+        excerpt = Catalog(catalog.cut_number)
+        excerpt.versions = {item: catalog.versions[item] for item in version_ids if item in catalog.versions}
+        if prefix is not None:
+            excerpt.bindings = {key: item for key, item in catalog.bindings.items() if key.startswith(prefix)}
+        known = request.view_position
+        has_view = known is not None and (known.token, known.epoch) == (position.token, position.epoch)
+        is_contained = request.position is None or self._record.contains_position(request.position)
+        return CatalogExcerpt(
+            position, is_contained, excerpt, None if has_view else self._views.get_node_view()
+        )
+
     def handle_command(self, command: RecordCommand, is_applied: bool) -> None:
         """Announce a command that has committed."""
         record = self._record
@@ -181,13 +204,16 @@ class Leader:
         return self._replica.log.last_index
 
     def _propose_epoch(self) -> None:
-        was_forming = self._membership.is_forming
+        was_forming, pause = self._membership.is_forming, self._handover.effect_pause
+        pause_number = pause.number
         if not self._is_epoch_pending and (command := self._membership.plan_epoch(self._now)) is not None:
             self._is_epoch_pending, self._is_formation_pending = True, was_forming
             command.history_token = self._replica.get_term_token()
             command.failure_timeout = self._settings.failure_timeout
             command.has_data_directory = self._settings.has_data_directory
             self._propose(command)
+        elif pause.number != pause_number and self._record.driver in self._sessions:
+            self._send_probe(self._record.driver)
 
     def _send_contact(self, peer: str, is_probe: bool = False, lease_deadline: float = -inf) -> None:
         log, requests_commit = self._replica.log, self._handover.requests_commit
@@ -204,6 +230,7 @@ class Leader:
                 log.history_id,
                 self._repair.is_stalled(self._now),
                 self._handover.health.requests_probe(peer),
+                self._handover.effect_pause.number,
             ),
         )
 
@@ -276,7 +303,7 @@ class Leader:
     def _handle_drain_request(self, peer: str, heartbeat: NodeHeartbeat) -> None:
         if self._membership.is_member(heartbeat.member):
             self._handover.handle_heartbeat(heartbeat, self._now)
-            if self._handover.are_all_members_stopping:
+            if self._handover.are_all_members_stopping and not self._membership.is_join_scheduled:
                 for member in self._record.members.values():
                     notice = Shutdown(bool(self._record.catalog.versions), incarnation=member.incarnation)
                     self._network.send(member.address, notice)

@@ -68,7 +68,9 @@ class LinkMonitor:
         self.unreachable_addresses.discard(address)
         self.checker.forget_receiver(address)
 
-    def choose_evictions(self, node_ids: dict[str, str], driver: str | None, now: float) -> list[str]:
+    def choose_evictions(
+        self, node_ids: dict[str, str], crashing_addresses: set[str], driver: str | None, now: float
+    ) -> list[str]:
         """Return the ids of the nodes to evict, for an epoch in which no process has exited or is silent."""
         links = [
             (reporter, suspect)
@@ -85,7 +87,7 @@ class LinkMonitor:
             links += [(driver, address) for address, _ in ends.most_common(MAX_DRIVER_CHECKS)]
         for link in links:
             self.checker.start_check(link, now)
-        return self.policy.choose_evictions(faulty_links, node_ids, now)
+        return self.policy.choose_evictions(faulty_links, node_ids, crashing_addresses, now)
 
     def verify_candidate(self, member: Member, probers: list[str], driver: str | None, now: float) -> bool:
         """Return whether member has proved reachable, and otherwise start the checks that it needs.

@@ -111,6 +111,11 @@ class Membership:
     def is_member(self, member: Member) -> bool:
         return self._record.members.get(member.node_id) == member
 
+    @property
+    def is_join_scheduled(self) -> bool:
+        """Whether a verified candidate waits for its epoch, after which it can take the data of a drain."""
+        return JOIN_DEBOUNCE in self._debounce_deadlines
+
     def get_joining_ids(self) -> list[str]:
         return [member.node_id for member in self._candidates.values()]
 
@@ -225,19 +230,21 @@ class Membership:
         if self._debounce_deadlines:
             return None
         plan = EpochPlan("", self._record.driver, self._settings.replica_count)
-        if shards := self._handover.check_shortages(now):
+        if shards := self._handover.check_shortages(now) or self._handover.plan_promotion(now):
             plan.reason, plan.reordered_shards = "changed the holders after a shortage of space", shards
         elif node_ids := self._handover.get_cancelled_ids(now):
             plan.reason = f"returned the shards of {_list_names(node_ids)}"
             plan.joined_members = [self._record.members[node_id] for node_id in node_ids]
         elif node_ids := self._handover.get_starting_ids(now):
             plan.reason, plan.draining_ids = f"draining {_list_names(node_ids)}", node_ids
-        elif node_ids := self._handover.get_drained_ids():
+        elif node_ids := self._handover.get_drained_ids(now):
             plan.reason, plan.removed_ids = f"drained {_list_names(node_ids)}", node_ids
             plan.is_drain_complete = True
         elif shards := self._handover.plan_rebalancing(now):
             plan.reason, plan.rebalanced_shards = "moved shards to the nodes that have joined", shards
         else:
+            if not self._handover.is_drain_waiting:
+                self._handover.effect_pause.end_request()
             return None
         return self._record.plan_epoch(plan, self._settings.has_data_directory)
 
@@ -376,7 +383,8 @@ class Membership:
         if FAILURE_DEBOUNCE not in self._debounce_deadlines and (has_failure or self._links.reports):
             self._debounce(FAILURE_DEBOUNCE, now)
         may_join = not self._congestion.is_congested or now - self._epoch_time > self._congestion.timeout / 2
-        if may_join and now >= self._debounce_deadlines.get(JOIN_DEBOUNCE, (inf, inf))[0]:
+        is_join_due = may_join and now >= self._debounce_deadlines.get(JOIN_DEBOUNCE, (inf, inf))[0]
+        if is_join_due and (has_failure or self._handover.admit_join(now)):
             return True
         return now >= self._debounce_deadlines.get(FAILURE_DEBOUNCE, (inf, inf))[0] and (
             has_failure or now >= self._links.policy.get_earliest_epoch_time()
@@ -403,7 +411,8 @@ class Membership:
             and not self.driver_slot.is_lost
         ):
             driver = self.driver_slot.get_responsive_driver(now)
-            for node_id in self._links.choose_evictions(self._member_ids, driver, now):
+            crashing_addresses = self._handover.health.find_crashing_addresses(now)
+            for node_id in self._links.choose_evictions(self._member_ids, crashing_addresses, driver, now):
                 causes[node_id] = "its links fail"
         self._links.failed_checks = []
         return causes

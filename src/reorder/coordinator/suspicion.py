@@ -63,11 +63,12 @@ class SuspicionPolicy:
         self._failure_times = history | dict.fromkeys(failed_links, now)
 
     def choose_evictions(
-        self, faulty_links: list[PeerPair], node_ids: dict[str, str], now: float
+        self, faulty_links: list[PeerPair], node_ids: dict[str, str], crashing_addresses: set[str], now: float
     ) -> list[str]:
         """Return the ids of the nodes to evict and quarantine: of each link, the end with more failed links.
 
         node_ids maps the address of each live member to its id. Any other end of a link is the driver.
+        If only one end is in crashing_addresses, the other is not evicted.
         """
         counterparts: defaultdict[str, dict[str, None]] = defaultdict(dict)
         for sender, receiver in (*faulty_links, *self._failure_times):
@@ -81,9 +82,10 @@ class SuspicionPolicy:
         ):
             if sender in evicted or receiver in evicted or quarantined_count + len(evicted) >= half_count:
                 continue
+            crashing_ends = [peer for peer in (receiver, sender) if peer in crashing_addresses]
             ends = [
                 peer
-                for peer in (receiver, sender)
+                for peer in crashing_ends or (receiver, sender)
                 if peer in node_ids and self._can_evict({*evicted.values(), node_ids[peer]})
             ]
             is_driver_faulty = any(

@@ -42,7 +42,7 @@ class ViewSender:
                 self._send_view(address, now)
             return
         self._relay_deadline = now + RELAY_TIMEOUT
-        message = replace(self._get_node_view(), fan_out=FAN_OUT)
+        message = replace(self.get_node_view(), fan_out=FAN_OUT)
         for subtree in get_subtrees(len(addresses), ROOT, FAN_OUT):
             self._network.send(addresses[subtree.start], message)
 
@@ -71,9 +71,9 @@ class ViewSender:
             message = encode_view(self._record.make_view(has_bindings=True))
             self._network.send(peer, replace(message, fence=self._leases.get_fence(now)))
         else:
-            self._network.send(peer, self._get_node_view())
+            self._network.send(peer, self.get_node_view())
 
-    def _get_node_view(self) -> EncodedView:
+    def get_node_view(self) -> EncodedView:
         if self._node_view is None:
             self._node_view = encode_view(self._record.make_view(has_bindings=False))
         return self._node_view

@@ -4,6 +4,7 @@ import time
 from collections import deque
 from copy import copy
 from functools import partial
+from itertools import chain
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -12,7 +13,7 @@ from reorder.driver.core.machine import DriverCore
 from reorder.driver.core.window import Window
 from reorder.driver.entry import Entry, EntryState, Failure
 from reorder.driver.launch import Origin
-from reorder.notebook.progress_counts import SourceLine, get_program_line
+from reorder.notebook.progress_counts import SourceLine, get_program_line, measure_progress
 from reorder.protocol.cluster import Member, View
 from reorder.protocol.messages import PhaseTimes
 
@@ -102,6 +103,14 @@ class EpochEvent(NamedTuple):
     joined_count: int
 
 
+class LoopProgress(NamedTuple):
+    """The finished launches of a line that each had the next one of that line behind them."""
+
+    line: SourceLine
+    start_time: float
+    finished: int
+
+
 class SessionHistory:
     """Times are those of the monotonic clock."""
 
@@ -109,6 +118,7 @@ class SessionHistory:
         self.profile = LineProfile(time.monotonic())
         self.failures: deque[tuple[Origin, float]] = deque(maxlen=MAX_EVENTS)
         self.epochs: deque[EpochEvent] = deque(maxlen=MAX_EVENTS)
+        self.loop: LoopProgress | None = None
         self._members: tuple[Member, ...] = ()
 
     def attach_to_core(self, core: DriverCore) -> None:
@@ -116,11 +126,22 @@ class SessionHistory:
         self._members = core.window.dispatcher.view.members
         core.on_event = partial(self._handle_event, core.window)
 
+    def _advance_loop(self, window: Window, entry: Entry, line: SourceLine) -> LoopProgress | None:
+        entries = chain(window.complete, window.running, window.queued)
+        origin = next((item.origin for item in entries if item.records), None)
+        if entry.state < EntryState.COMPLETE or origin is None or get_program_line(origin) != line:
+            return None
+        loop = self.loop or LoopProgress(line, max(entry.dispatch_time, self.profile.end_time), 0)
+        return LoopProgress(line, loop.start_time, loop.finished + measure_progress(entry).total)
+
     def _handle_event(self, window: Window, event: Entry | Failure | View) -> None:
         now = time.monotonic()
         if isinstance(event, Entry):
+            if event.origin and event.records:
+                self.loop = self._advance_loop(window, event, get_program_line(event.origin))
             self.profile.add_entry(event, now)
             return
+        self.loop = None
         for entry in window.get_entries():  # Their dispatches are about to be undone.
             self.profile.add_entry(entry, now)
         if isinstance(event, View):

@@ -5,7 +5,7 @@ from concurrent.futures import Future
 from copy import copy
 from typing import NamedTuple
 
-from reorder.dashboard.history import EpochEvent, LineProfile, SessionHistory
+from reorder.dashboard.history import EpochEvent, LineProfile, LoopProgress, SessionHistory
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.entry import Entry
 from reorder.driver.frontend.session import Session
@@ -30,6 +30,7 @@ class Snapshot(NamedTuple):
     profile: LineProfile
     failures: list[tuple[Origin, float]]
     epochs: list[EpochEvent]
+    loop: LoopProgress | None = None
     latest_checkpoint: str = ""
     checkpoint_error: str = ""
 
@@ -74,6 +75,7 @@ def _copy_state(core: DriverCore, history: SessionHistory) -> Snapshot:
         history.profile.copy_profile(),
         list(history.failures),
         list(history.epochs),
+        history.loop,
     )
 
 

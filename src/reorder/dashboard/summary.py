@@ -71,6 +71,11 @@ def _truncate(text: str, length: int = MAX_TEXT_LENGTH) -> str:
     return text if len(text) <= length else text[: length - 1] + "…"
 
 
+def _truncate_traceback(text: str) -> str:
+    """A long message at its end must not displace the frames."""
+    return "\n".join(map(_truncate, text.splitlines()))[-MAX_TRACEBACK_LENGTH:]
+
+
 def _limit_rows(rows: list[Row], count: int) -> Row:
     return {"rows": rows[:count], "count": len(rows)}
 
@@ -106,6 +111,9 @@ def _summarize_window(snapshot: Snapshot) -> list[Row]:
         is_running = first.state == EntryState.DISPATCHED
         # The nodes prefer older launches, so only the oldest has a rate of its own.
         seconds = snapshot.time - max(first.dispatch_time, head_time) if is_running and not rows else None
+        if not rows and (loop := snapshot.loop) and loop.line == line:
+            finished_count, total = finished_count + loop.finished, total + loop.finished
+            seconds = snapshot.time - loop.start_time
         rows.append(
             _describe_line(line)
             | {
@@ -245,7 +253,7 @@ def _summarize_faults(snapshot: Snapshot, faults: Sequence[Fault]) -> Row:
                 "type": _truncate(fault.error_type),
                 "message": _truncate(fault.message),
                 "region": "" if fault.tile_index is None else _truncate(describe_region(fault)),
-                "traceback": fault.remote_traceback[-MAX_TRACEBACK_LENGTH:],
+                "traceback": _truncate_traceback(fault.remote_traceback),
             }
         )
     return {"rows": rows, "count": len(faults)}

@@ -12,7 +12,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import chain, compress, islice, tee
-from operator import attrgetter
+from operator import attrgetter, call
 from typing import Any
 
 import xarray as xr
@@ -39,15 +39,30 @@ def find_variable_names() -> dict[str, list[str]]:
     shell = get_ipython_shell()
     namespace = vars(sys.modules["__main__"]) if shell is None else shell.user_ns
     names: defaultdict[str, list[str]] = defaultdict(list)
-    # Before Python 3.12, the finalizers of a garbage collection can change a dict during a pipeline.
+    # An audit hook of gc.get_referents lets other threads change a dict during a pipeline.
     with suppress(RuntimeError):
         candidates = list(compress(namespace, _match_types(iter(namespace.values()), _SEARCHED_IDS)))
         candidates = [name for name in candidates if type(name) is str and not OUTPUT_ALIAS.fullmatch(name)]
         for name in candidates[-MAX_NAMES:]:
             with suppress(AttributeError):  # An Array that is being constructed.
-                for key in set(_iterate_keys(map(namespace.get, [name]), MAX_DEPTH)):
+                for key in _find_keys(namespace, name):
                     names[key].append(name)
     return names
+
+
+def _find_keys(namespace: dict[str, Any], name: str) -> set[str]:
+    """Before Python 3.12, an allocation can start a garbage collection, whose callbacks switch threads.
+
+    The pipeline itself disables and restores the collector, because other threads also change that state.
+    """
+    was_enabled: list[bool] = []
+    start = chain(map(was_enabled.append, map(call, [gc.isenabled])), map(call, [gc.disable]))
+    end = map(call, compress([gc.enable], map(call, [was_enabled.pop])))
+    try:
+        return set(filter(None, chain(start, _iterate_keys(map(namespace.get, [name]), MAX_DEPTH), end)))
+    finally:
+        if any(was_enabled):  # The pipeline has raised.
+            gc.enable()
 
 
 def _match_types(values: Iterator[Any], type_ids: set[int]) -> Iterator[bool]:

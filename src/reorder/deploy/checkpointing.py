@@ -13,10 +13,11 @@ from reorder.files.object_store.block_store import open_block_store
 from reorder.transport.credentials import CheckpointSettings, ConnectionInfo, write_connection_file
 
 DEFAULT_INTERVAL = 600.0
-STANDBY_DRIVER_PREFIX = "checkpoint-standby"
 
-final_writers: dict[str, Callable[[], None]] = {}
+final_writers: dict[str, Callable[[], bool | None]] = {}
 """By the certificate of a cluster, writes the pending checkpoint of this process's client."""
+WRITE_FAILURE_STATUS = 3
+"""The exit status of the standby process if the final checkpoint was not written."""
 
 
 def make_checkpoint_settings(
@@ -44,7 +45,7 @@ class StandbyWriter:
 
     def __init__(self, address: str | os.PathLike[str], connection: ConnectionInfo) -> None:
         self._certificate, self._owner_pid = connection.credentials.certificate, os.getpid()
-        self._coordinators = connection.coordinators
+        self._coordinators, self._settings = connection.coordinators, connection.checkpoint
         self._process: subprocess.Popen[bytes] | None = None
         if connection.checkpoint is not None:
             self._process = subprocess.Popen(
@@ -54,19 +55,23 @@ class StandbyWriter:
                 start_new_session=True,
             )
 
-    def close(self) -> None:
-        """Call this before the servers stop. Changed names are written first, if the cluster can do that."""
-        if self._process is None or os.getpid() != self._owner_pid:
-            return
+    def close(self) -> str | None:
+        """Call this before the servers stop. Write the changed names, or return an error message."""
+        if self._process is None or self._settings is None or os.getpid() != self._owner_pid:
+            return None
         process, self._process = self._process, None
         try:
-            if (write_checkpoint := final_writers.get(self._certificate)) is not None:
-                write_checkpoint()
-            elif not have_coordinators_exited(self._coordinators):
+            write_checkpoint = final_writers.get(self._certificate)
+            is_written = write_checkpoint() if write_checkpoint else None
+            if is_written is None and not have_coordinators_exited(self._coordinators):
                 process.communicate(b"close")
+                is_written = process.returncode != WRITE_FAILURE_STATUS
         finally:
             process.kill()
             process.wait()
             with suppress(OSError):
                 assert process.stdin is not None
                 process.stdin.close()
+        if is_written is not False:
+            return None
+        return f"the cluster has stopped, but its final checkpoint at {self._settings.url} was not written"

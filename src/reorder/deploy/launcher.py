@@ -100,6 +100,10 @@ class Launcher:
             self.close()
             raise
 
+    def check_lease(self) -> None:
+        """Raise ClusterError if another cluster has taken over data_directory."""
+        self._call_service("check_lease")
+
     def reserve_port(self, host: str, port: int = 0) -> int:
         """Return a port that stays available to a server until close, across its restarts."""
         return int(self._call_service("reserve_port", host, port))

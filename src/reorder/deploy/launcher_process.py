@@ -25,6 +25,8 @@ from reorder.deploy.launcher import MAX_PACKET_BYTES, STOP_GRACE_SECONDS
 from reorder.deploy.leases import DirectoryLease
 from reorder.deploy.supervisor import STOP_SIGNALS, Supervisor
 from reorder.deploy.temporary import set_temporary_marker
+from reorder.durability import ownership_checks
+from reorder.errors import ClusterError
 from reorder.node.config import NodeConfig
 from reorder.node.server import run_node
 from reorder.node.stopping import SAVED_MARKER_NAME, SAVING_MARKER_NAME, StopFailure
@@ -44,22 +46,31 @@ class LauncherService(Supervisor):
 
     def import_modules(self, module_names: list[str]) -> None:
         gc.disable()  # Imports leave little garbage, and collections would add a fifth to their time.
-        for module_name in module_names:
-            importlib.import_module(module_name)
-        get_software_versions()  # Cached, and slow enough to matter once per node.
+        with self.lease.renew_in_background():
+            for module_name in module_names:
+                importlib.import_module(module_name)
+            get_software_versions()  # Cached, and slow enough to matter once per node.
         gc.freeze()  # A collection would otherwise write to every shared page, in every server.
         gc.enable()
+        self.lease.check_held()
 
     def lock_directory(self, directory: Path) -> None:
         self._private_descriptors.append(lock_directory(directory, self.lease))
-        with suppress(OSError):  # A full disk must not prevent a start.
+        try:
             self.lease.acquire(directory, has_lock=True)
+        except OSError as error:
+            # On a local disk the lock suffices, so a lack of inodes does not prevent a start.
+            if importlib.import_module("reorder.files.posix.fingerprints").is_network_path(str(directory)):
+                raise ClusterError(f"cannot create a lease in data_directory={directory}: {error}") from error
 
     def reap_processes(self) -> dict[str, int]:
         """Every loop of the launcher calls this, also the wait for nodes that save their blocks."""
         if not self.lease.renew():  # An orderly stop would write to the directory of the new owner.
             self.signal_processes(list(self._pids), signal.SIGKILL)
         return super().reap_processes()
+
+    def check_lease(self) -> None:
+        self.lease.check_held()
 
     def reserve_port(self, host: str, port: int) -> int:
         reservation = reserve_port(host, port)
@@ -68,11 +79,12 @@ class LauncherService(Supervisor):
         return port
 
     def start_server(self, name: str, config: NodeConfig | CoordinatorConfig) -> int:
+        self.lease.check_held()
         if isinstance(config, CoordinatorConfig):
             self._coordinator_names.add(name)
         else:
             self._node_directories[name] = config.data_directory
-        return self.start_process(name, config.data_directory, partial(_run_server, config))
+        return self.start_process(name, config.data_directory, partial(_run_server, config, self.lease))
 
     def stop_servers(self, is_temporary: bool) -> dict[str, int]:
         """Nodes get time to drain or to save their blocks, unless the cluster ends together with its data.
@@ -109,7 +121,13 @@ class LauncherService(Supervisor):
         return is_save_due and not os.path.exists(directory / SAVED_MARKER_NAME)
 
 
-def _run_server(config: NodeConfig | CoordinatorConfig) -> None:
+def _kill_group_after_takeover(lease: DirectoryLease) -> None:
+    if not lease.is_held():
+        os.killpg(0, signal.SIGKILL)
+
+
+def _run_server(config: NodeConfig | CoordinatorConfig, lease: DirectoryLease) -> None:
+    ownership_checks.append(partial(_kill_group_after_takeover, lease))
     claim_directory(config.data_directory, config.connection.credentials)
     if isinstance(config, NodeConfig):
         run_node(config)

@@ -259,9 +259,10 @@ class LocalCluster:
     def close(self) -> None:
         """Stop every process and remove a temporary data directory.
 
-        Raise ClusterError if the nodes that could not save their blocks may have had every copy of one.
+        Raise ClusterError if the nodes that could not save their blocks may have had every copy of one,
+        or if the final checkpoint was not written.
         """
-        self._standby_writer.close()
+        checkpoint_failure = self._standby_writer.close()
         notify_shutdown(self.connection.coordinators)
         status = None if self.launcher.is_temporary else self._fetch_final_status()
         self.launcher.close()
@@ -270,9 +271,11 @@ class LocalCluster:
         description, failure_count = self.launcher.describe_stop_failures(), len(self.launcher.failed_nodes)
         self.launcher.failed_nodes = {}
         if description and (failure_count >= self._replica_count or self._has_missing_copies(status)):
-            raise ClusterError(description)
+            raise ClusterError("\n".join(filter(None, [checkpoint_failure, description])))
         if description:
             logging.getLogger(__name__).warning("%s", description)
+        if checkpoint_failure:
+            raise ClusterError(checkpoint_failure)
 
     def __fspath__(self) -> str:
         """Let connect take the cluster in place of its address."""

@@ -128,7 +128,7 @@ class LocalServers:
         addresses = [format_address(self._advertised_host, port) for port in ports]
         connection = ConnectionInfo(addresses, Credentials.generate())
         (directory / _BOOTSTRAP_MARKER_NAME).touch()
-        write_connection_file(path, connection)
+        write_connection_file(path, connection, self._launcher.check_lease)
         return connection
 
     def _start_coordinator(self, name: str, bootstrap: bool) -> None:

@@ -4,6 +4,7 @@ Commands go one way, in order. The other way, the user's thread reads the proper
 I/O thread replaces in one step, and the is_done and error of its own requests.
 """
 
+import sys
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -28,6 +29,7 @@ Result = TypeVar("Result")
 CoreCall = Callable[[], None]
 
 WAIT_SLICE_SECONDS = 0.25
+ALL_LAUNCHES = range(sys.maxsize)
 
 
 class Channel:
@@ -61,9 +63,12 @@ class Channel:
         """Return the command after which entries and requests are accepted again."""
         return partial(self._core.acknowledge_failure, failure)
 
+    def make_request(self, request: SyncRequest) -> CoreCall:
+        return partial(self._core.add_request, request)
+
     def add_request(self, request: SyncRequest) -> None:
         """Start to work toward request. The caller need not wait for it."""
-        self.post(partial(self._core.add_request, request))
+        self.post(self.make_request(request))
 
     def cancel_request(self, request: SyncRequest) -> None:
         self.post(partial(self._core.cancel_request, request))
@@ -83,14 +88,19 @@ class Channel:
         """See Refiller.add_checkpoint."""
         self.post(partial(self._core.refiller.add_checkpoint, url, copies))
 
+    def get_refill_timeout_note(self) -> str:
+        return self._core.refiller.timeout_note
+
     def cancel_refill(self) -> None:
         self.post(self._core.refiller.cancel)
 
-    def cancel_launches(self, cause: ClusterError | None = None) -> None:
-        """Make the oldest unfinished launch fail with LaunchCancelledError, if there is one."""
+    def cancel_launches(
+        self, cause: ClusterError | None = None, launch_indices: range = ALL_LAUNCHES
+    ) -> None:
+        """Make the oldest unfinished one of launch_indices fail with cause or LaunchCancelledError."""
         if cause is None:
             self.cancel_refill()
-        self.post(partial(self._core.cancel_launches, cause))
+        self.post(partial(self._core.cancel_launches, cause, launch_indices))
 
     def withdraw_cancellation(self) -> None:
         self.post(self._core.withdraw_cancellation)

@@ -87,6 +87,16 @@ class Value(Struct, eq=False, gc=False):
         return Value(expression, self.tiles, self.origin, self.views, is_write or self.is_written)
 
 
+class Selection(NamedTuple):
+    """Says that a register whose expression is result has the values of a selection from another one."""
+
+    result: Expression
+    source: ref["Register"]
+    source_expression: Expression
+    expression: Expression
+    """It is valid while source has source_expression."""
+
+
 class Register:
     """The storage of an array, which all its views share. Dropping the last reference frees its versions."""
 
@@ -98,6 +108,7 @@ class Register:
         "has_untracked_array",
         "key",
         "release_index",
+        "selection",
         "session",
         "value",
         "view_references",
@@ -111,6 +122,8 @@ class Register:
         self.discard_reason = "the launch that would have created it did not complete"
         self.fallback: Register | None = None
         """The unwritten register that this one copies. It has the value if the copy is rolled back."""
+        self.selection: Selection | None = None
+        """Lets a read bypass the launch that copies a selection, if that waits behind a deferred block."""
         self.has_copies = False
         """It is the fallback of another register, so no lazy copy may write it."""
         self.has_untracked_array = False
@@ -204,6 +217,7 @@ class Launch:
         "cache_plan",
         "cached_rechunk",
         "cost",
+        "is_selection",
         "module_name",
         "operation",
         "origin",
@@ -235,6 +249,8 @@ class Launch:
         """A built-in stage whose kernel accepts any box of tiles, so that passes may choose other blocks."""
         self.refusal_reason = ""
         """Why the results have to be stored, for the error if they do not fit."""
+        self.is_selection = False
+        """Its register has a Selection, so a read does not wait for it."""
         self.cost: MeasuredCost | None = None
         """What the duration of this launch is a sample of."""
         self.cache_plan: Any = None

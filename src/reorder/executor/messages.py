@@ -111,3 +111,5 @@ class TaskResult(Struct, array_like=True, gc=False):
     """(tile, serialized exception) in tile order, for a request with collects_faults."""
     recomputed_tile_counts: dict[str, int] = {}
     """By the label of a launch whose result is not stored."""
+    full_detail: bytes = b""
+    """As in protocol.messages.TaskFault."""

@@ -45,7 +45,14 @@ from reorder.executor.setup_runner import SetupRunner
 from reorder.executor.user_tasks import UserTaskMonitor
 from reorder.linux import request_kill_on_parent_exit
 from reorder.primitives.decoded_cache import decoded_cache, get_cache_capacity
-from reorder.primitives.exceptions import encode_exception, unwrap_frozen_error
+from reorder.primitives.exceptions import (
+    MAX_BRIEF_BYTES,
+    MAX_INLINE_VALUE_BYTES,
+    MAX_VALUE_BYTES,
+    encode_exception,
+    has_omitted_values,
+    unwrap_frozen_error,
+)
 from reorder.primitives.execution import (
     CURRENT_TILE,
     KEYS_REQUESTED,
@@ -267,13 +274,13 @@ class TaskRunner:
         except BaseException as error:
             self._exit_if_forked(error)
             failures.clear()
-            self._record_failure(failures, error)
+            full_detail = self._record_failure(failures, error, encodes_large_values=True)
             self._capture.finish()
             if isinstance(error, SourceChangedError):
                 pin_registry.finish_task()  # This error names the file, which that of a pin may not.
             if request.is_predicted and isinstance(error, OSError):
                 return TaskResult(TaskStatus.PREMATURE_READ, 0, b"", [])
-            return TaskResult(TaskStatus.EXCEPTION, *failures[0], [])
+            return TaskResult(TaskStatus.EXCEPTION, *failures[0], [], full_detail=full_detail)
         self._exit_if_forked(None)
         records = self._capture.finish() + sent_results
         sent_results.clear()
@@ -304,12 +311,19 @@ class TaskRunner:
         else:
             self._record_failure(failures, error)
 
-    def _record_failure(self, failures: list[tuple[int, bytes]], error: BaseException) -> None:
+    def _record_failure(
+        self, failures: list[tuple[int, bytes]], error: BaseException, encodes_large_values: bool = False
+    ) -> bytes:
+        """Return TaskResult.full_detail."""
         output = self._capture.get_tile_output() if self._monitor is not None else ""
-        detail = encode_exception(unwrap_frozen_error(error), output, is_brief=bool(failures))
+        original = unwrap_frozen_error(error)
+        detail = encode_exception(original, output, MAX_BRIEF_BYTES if failures else MAX_INLINE_VALUE_BYTES)
+        is_abridged = encodes_large_values and has_omitted_values(detail)
+        full_detail = encode_exception(original, output, MAX_VALUE_BYTES) if is_abridged else b""
         failures.append((self._progress[CURRENT_TILE], detail))
         # The frames of the traceback hold tiles, and the exception may be part of a reference cycle.
         traceback.clear_frames(error.__traceback__)
+        return full_detail
 
     def _make_checked_reader(self, reader: PartReader, epoch: Epoch) -> Any:
         """An external effect cannot be discarded afterwards, so its inputs are copied and checked first."""

@@ -9,6 +9,7 @@ from typing import Any
 from zarr.abc.store import Store
 from zarr.storage import FsspecStore, LocalStore, MemoryStore, ObjectStore, StorePath
 
+from reorder.files.cached_stores import validate_cache
 from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.s3_variables import add_s3_variables
 
@@ -74,7 +75,7 @@ def resolve_location(store: Any, storage_options: Mapping[str, Any] | None = Non
     if isinstance(store, ObjectStore) and type(store.store).__name__ == "LocalStore":
         # The protocol for object stores cannot replace a directory of chunks with one chunk.
         return resolve_path(_find_obstore_root(store.store)), ""
-    return store, ""
+    return validate_cache(store) if isinstance(store, FsspecStore) else store, ""
 
 
 def _is_local(file_system: Any) -> bool:

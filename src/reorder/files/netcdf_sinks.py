@@ -19,6 +19,7 @@ from reorder.files.contiguous_sink import ContiguousSink, get_run_axis
 from reorder.files.guarded_file import GuardedFile
 from reorder.files.hdf5_chunks import find_codec, get_dataset
 from reorder.files.library_imports import import_library
+from reorder.files.posix.fingerprints import is_network_path
 from reorder.files.posix.staging import Attempt, StagedFileWriter
 from reorder.files.task_results import run_staging_tasks
 from reorder.files.zarr_layout import ZarrLayout, iterate_cells, read_shard_index
@@ -56,7 +57,10 @@ class _StagedFile:
         os.mkdir(self._writers_directory)
         os.rename(self._staged_path, self._path)
         with _open_for_update(self._path) as file:
-            return [self._plan_sink(get_dataset(file, path), array) for array, path in writes]
+            sinks = [self._plan_sink(get_dataset(file, path), array) for array, path in writes]
+        if is_network_path(self._path):
+            _evict_cached_pages(self._path)
+        return sinks
 
     def _plan_sink(self, dataset: Any, array: Array) -> _ArraySink:
         if dataset.chunks is None:
@@ -125,6 +129,13 @@ def _open_for_update(path: str) -> Iterator[Any]:
     h5py = import_library("h5py")  # See hdf5_chunks.HAS_H5PY.
     with GuardedFile(path, "r+") as guarded_file, h5py.File(guarded_file, "r+") as file:
         yield file
+
+
+def _evict_cached_pages(path: str) -> None:
+    """NFS extends a write to the whole of a cached page, which would undo the write of another host."""
+    with open(path, "rb") as file:
+        os.fsync(file.fileno())
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def _get_suffix(data: memoryview, offset: int, length: int) -> memoryview:

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from reorder.errors import SourceChangedError
 from reorder.files.gdal_options import consume_string_list, get_gdal_option, load_gdal
+from reorder.files.nested_vrts import may_include_vrt, select_window_paths
 from reorder.files.raster_masks import (
     OPENER_PATTERN,
     STREAMING_PATTERN,
@@ -42,6 +43,9 @@ _VRT_NAME_PATTERN = re.compile(r"^vrt://|\.vrt(\?|$)", re.IGNORECASE)
 _KNOWN_SUFFIX_PATTERN = re.compile(r"\.(hgt|img|jp2|jpe?g|msk|ovr|png|tiff?|vrt)(\?|$)", re.IGNORECASE)
 _UNLISTED_SOURCE_DRIVERS = ("GTI", "STACIT", "STACTA", "WCS", "WMS", "WMTS")
 """Their local file describes sources that GDAL's list of files omits."""
+_PIXEL_VRT = (
+    '<VRTDataset rasterXSize="1" rasterYSize="1"><VRTRasterBand band="1">{}</VRTRasterBand></VRTDataset>'
+)
 
 _cache_validators: dict[bytes, object] = {}
 """By the token of an opening, the validator of the bytes that GDAL has cached in this process."""
@@ -191,10 +195,38 @@ class RemoteRaster(NamedTuple):
         try:
             if self.uses_source_masks:
                 return self._read_with_source_masks(manager, read, slices)
-            return self._read_dataset(manager, read, slices)
+            if not self.has_sources:
+                return self._read_dataset(manager, read, slices)
+            with _watch_pool() as has_overflowed:
+                values = self._read_dataset(manager, read, slices)
+                open_names, is_incomplete = list(list_open_datasets().values()), has_overflowed()
+            if self._may_use_unknown_vrt(token, manager, slices, open_names, is_incomplete):
+                self._drop_cache(manager)
+                verified = self._replace(uses_source_masks=True, uses_source_nodata=True)
+                return verified._read_with_source_masks(manager, read, slices)
+            return values
         except OSError:
             self._drop_cache(manager)  # It would keep a wrong mask.
             raise
+
+    def _may_use_unknown_vrt(
+        self, token: bytes, manager: Any, slices: Slices, open_names: list[str], is_incomplete: bool
+    ) -> bool:
+        """The opening has examined only the nested VRTs that it could recognize by their names."""
+        paths, opener_prefix = set(self.paths), OPENER_PATTERN.match(manager.acquire().name)
+        names = {
+            name
+            for name in open_names
+            if (_has_own_requests(name) and find_remote_file(name) in paths)
+            or (opener_prefix and name.startswith(opener_prefix[0]))
+        }
+        if is_incomplete:
+            if not names <= paths:
+                return True  # paths lacks the members of archives.
+            names.update(select_window_paths(manager.acquire(), slices, self.paths))
+        if any(map(STREAMING_PATTERN.match, names)):
+            manager.close()  # A streaming source occupies a worker of its server.
+        return may_include_vrt(token, (name for name in names - {self.url} if not is_vrt_name(name)))
 
     def _drop_cache(self, manager: Any) -> None:
         manager.close()
@@ -224,8 +256,9 @@ class RemoteRaster(NamedTuple):
         manager.close()
         has_concurrent_opening, earlier_datasets = watch_openings(), list_open_datasets()
         try:
-            values = self._read_dataset(manager, read, slices)
-            opened = list(iterate_new_datasets(earlier_datasets))
+            with _watch_pool() as has_overflowed:
+                values = self._read_dataset(manager, read, slices)
+                opened, is_incomplete = list(iterate_new_datasets(earlier_datasets)), has_overflowed()
             sources = {handle: name for handle, name in opened if _has_own_requests(name)}
             # A handle may belong to the other thread, which can close it.
             if is_concurrent := has_concurrent_opening():
@@ -234,9 +267,8 @@ class RemoteRaster(NamedTuple):
                 states = [read_mask_state(handle, name) for handle, name in sources.items()]
         finally:
             manager.close()  # A streaming source occupies a worker of its server.
-        # One of them is the dataset of manager.
-        if len(opened) > (pool_size := int(get_gdal_option("", "GDAL_MAX_DATASET_POOL_SIZE", "100"))):
-            axis, halves = _split_slices(slices, values.shape, pool_size)
+        if is_incomplete:
+            axis, halves = _split_slices(slices, values.shape)
             return np.concatenate(
                 [self._read_with_source_masks(manager, read, half) for half in halves], axis
             )
@@ -308,17 +340,35 @@ def _make_change_error(path: str) -> SourceChangedError:
     return SourceChangedError(f"{remove_credentials(path)} was modified after it was opened; open it again")
 
 
+@contextmanager
+def _watch_pool() -> Iterator[Callable[[], bool]]:
+    """Yield a function that tells whether GDAL's pool may have closed a source that the block has opened.
+
+    The pool closes its least recently used source, so it first closes one that was opened before the block.
+    A count would not do: a nested VRT is closed together with its sources.
+    """
+    with import_module("rasterio.io").MemoryFile(_PIXEL_VRT.format("").encode(), ext=".vrt") as file:
+        source = (
+            f"<SimpleSource><SourceFilename>{file.name}</SourceFilename>"
+            '<SourceProperties RasterXSize="1" RasterYSize="1" DataType="Byte"/></SimpleSource>'
+        )
+        with closing(open_source(_PIXEL_VRT.format(source))) as dataset:
+            dataset.read(1)
+            yield lambda: file.name not in list_open_datasets().values()
+
+
 def _has_own_requests(name: str) -> bool:
     """A dataset whose name has the prefix of a driver reads another open dataset."""
     return name.startswith("/vsi") and is_remote_name(name)
 
 
-def _split_slices(slices: Slices, shape: Sequence[int], pool_size: int) -> tuple[int, list[Slices]]:
+def _split_slices(slices: Slices, shape: Sequence[int]) -> tuple[int, list[Slices]]:
     """Halve the longest axis of a selection whose result has shape."""
     axis = int(np.argmax(shape))
     if shape[axis] < 2:
+        pool_size = get_gdal_option("", "GDAL_MAX_DATASET_POOL_SIZE", "100")
         raise OSError(
-            f"one element of a VRT reads over GDAL_MAX_DATASET_POOL_SIZE={pool_size} sources, so GDAL closes "
+            f"one element of a VRT fills GDAL_MAX_DATASET_POOL_SIZE={pool_size} with sources, so GDAL closes "
             "some before their masks are verified; raise that option"
         )
     start, stop, step = slices[axis].start or 0, slices[axis].stop, slices[axis].step or 1

@@ -50,14 +50,18 @@ def get_scratch_prefix(connection: ConnectionInfo) -> str:
     return _PREFIX + "-".join(filter(None, (cluster_id, connection.scratch.owner)))
 
 
-def open_scratch(settings: Settings, connection: ConnectionInfo) -> BlockStore | None:
-    """Return the store that settings or the cluster select, once this process has written there."""
+def select_scratch_store(settings: Settings, connection: ConnectionInfo) -> BlockStore | None:
+    """Return the store that settings or the cluster select. This sends no request."""
     location, options = settings.scratch, settings.scratch_options
     if location is None:
         location, options = connection.scratch.location, {**connection.scratch.options, **(options or {})}
-    if not location:
+    return open_block_store(location, options or None) if location else None
+
+
+def open_scratch(settings: Settings, connection: ConnectionInfo) -> BlockStore | None:
+    """Return the selected store, once this process has written there."""
+    if (store := select_scratch_store(settings, connection)) is None:
         return None
-    store = open_block_store(location, options or None)
     # The name is that of an array of epoch 0, so a later client deletes it if this one is killed.
     probe_prefix = f"{get_scratch_prefix(connection)}/0-{secrets.token_hex(12)}"
     try:

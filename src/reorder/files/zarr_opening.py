@@ -5,7 +5,6 @@ import os
 import pickle
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from math import prod
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -126,17 +125,14 @@ def make_source(array: zarr.Array[Any], listing: PrefetchedListing | None = None
         wait_for_publications(directory)
         document: bytes | None = Path(directory, metadata_name).read_bytes()
     else:
-        client, file_bytes = (
-            make_client(location),
-            prod(layout.get_file_shape((0,) * array.ndim)) * array.dtype.itemsize,
-        )
-        snapshot = take_object_snapshot(client, array.path, metadata_name, file_bytes, listing)
+        client = make_client(location)
+        snapshot = take_object_snapshot(client, array.path, metadata_name, layout, listing)
         metadata_key = join_key(array.path, metadata_name)
         document, has_lock = wait_for_all(client.read_object(metadata_key), is_publishing(client))
         if has_lock:
             # The listing may show a part of an update that began after the store was opened.
             wait_for_publication(client)
-            snapshot = take_object_snapshot(client, array.path, metadata_name, file_bytes)
+            snapshot = take_object_snapshot(client, array.path, metadata_name, layout)
             document = wait_for(client.read_object(metadata_key))
     if (
         document is None

@@ -7,7 +7,7 @@ import json
 import tempfile
 import threading
 from collections.abc import Callable, Collection, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from math import prod
 from typing import Any, NamedTuple, Protocol
@@ -25,7 +25,8 @@ from reorder.files.object_store.clients import IcechunkClient, make_client
 from reorder.files.object_store.credentials import pack_source
 from reorder.files.object_store.event_loop import run_all, wait_for, wait_for_all, wait_for_both
 from reorder.files.object_store.icechunk_staging import IcechunkStagingArea
-from reorder.files.object_store.staging import ObjectStagingArea, begin_object_staging
+from reorder.files.object_store.staging import ObjectStagingArea, OutrankedUploadError, begin_object_staging
+from reorder.files.object_store.writers import UploadWriter
 from reorder.files.opened_arrays import forget_sources
 from reorder.files.patching import surround_patch
 from reorder.files.posix.filesystem import remove_tree
@@ -47,6 +48,8 @@ from reorder.primitives.expressions import Source
 from reorder.primitives.payload import pack_object
 from reorder.protocol.grid import Region, get_region_shape
 from reorder.protocol.version import encode_dtype
+
+MAX_UPLOAD_ATTEMPTS = 4
 
 _client_store_lock = threading.RLock()
 """Held for a whole write to a store that has neither locks nor versions, such as an Icechunk session."""
@@ -165,6 +168,8 @@ class ZarrTransaction:
         layout = get_layout(target)
         aligned_region = tuple(layout.align_range(axis, *span) for axis, span in enumerate(region))
         has_old_files = self._record_keys(target.path, layout, region)
+        if isinstance(writer, UploadWriter):
+            writer = writer._replace(reads_versions=has_old_files)
         writes_empty_chunks = target.config.write_empty_chunks or target.fill_value is None
         origin = tuple(start for start, _ in aligned_region)
         # Only the files of a directory are published without being named by a result.
@@ -241,9 +246,17 @@ class ZarrTransaction:
         else:
             self._write_in_client()
             task_results = self._run_tasks()
+        for _ in range(MAX_UPLOAD_ATTEMPTS - 1):
+            with suppress(OutrankedUploadError):
+                self._publish_results(task_results)
+                return
+            task_results = self._run_tasks()
+        self._publish_results(task_results)
+
+    def _publish_results(self, task_results: Sequence[str]) -> None:
         self._barrier.commit_launches()
-        area.node_paths = self.store.get_node_paths()
-        area.publish(self.store.replaced_prefixes, self._check_conflicts, task_results)
+        self._area.node_paths = self.store.get_node_paths()
+        self._area.publish(self.store.replaced_prefixes, self._check_conflicts, task_results)
 
     def _write_in_client(self) -> None:
         wait_for(self.store.flush_values())

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from msgspec import DecodeError, Struct, json
 
+from reorder.durability import check_ownership
 from reorder.errors import ClusterError
 from reorder.protocol.cluster import HistoryPosition
 from reorder.protocol.coordination import ORIGINAL_HISTORY_ID
@@ -18,7 +19,7 @@ from reorder.storage.store import BlockStore
 
 logger = logging.getLogger(__name__)
 
-_FILE_NAMES = ("identity", "identity.copy")
+IDENTITY_FILE_NAMES = ("identity", "identity.copy")
 _FILE_BYTES = 512
 """One sector is overwritten in place, which is atomic and needs no free space."""
 _TOKEN_PREFIX = "history-"
@@ -40,7 +41,7 @@ def _list_epochs(directory: Path) -> dict[Path, int]:
 def _read_content(directory: Path, last_epoch: int) -> _Content | None:
     """The copy replaces a missing or corrupt file, but not one that an operator has emptied."""
     is_corrupt = False
-    for name in _FILE_NAMES:
+    for name in IDENTITY_FILE_NAMES:
         with suppress(FileNotFoundError):
             if not (data := (directory / name).read_bytes()).strip():
                 return None
@@ -53,8 +54,9 @@ def _read_content(directory: Path, last_epoch: int) -> _Content | None:
 
 def _write_content(directory: Path, content: _Content, is_durable: bool) -> None:
     flags = os.O_WRONLY | os.O_CREAT | (os.O_SYNC if is_durable else 0)
-    for name in _FILE_NAMES:
+    for name in IDENTITY_FILE_NAMES:
         with open(os.open(directory / name, flags, 0o600), "wb") as file:
+            check_ownership()
             file.write(json.encode(content).ljust(_FILE_BYTES))
 
 

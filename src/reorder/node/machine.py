@@ -202,11 +202,22 @@ class NodeMachine:
             elif peer == self.view.driver:
                 self._epoch.context.request_epoch("the link to the client has failed")
 
+    def forget_reader(self, peer: str) -> None:
+        """End the leases of a read-only client whose link has ended. It discards what it has read."""
+        self._early_messages = [item for item in self._early_messages if item[0] != peer]
+        if self._epoch is not None:
+            self._epoch.transfers.close_peer_pulls(peer)
+            self._epoch.context.network.required_peers.discard(peer)
+
+    def handle_transfer_crash(self, lost_seconds: float) -> None:
+        """The leader must know of it before it evicts an end of the link that fails as a result."""
+        self.health.record_transfer_crash(lost_seconds)
+        self.link.report_metric("transfer_crash_count", self.health.transfer_crash_count)
+
     def handle_executor_event(self, event: TaskFinished | ExecutorExited) -> None:
         end_time = event.now if type(event) is TaskFinished else self._tick_time
         task = self._scheduler.issue.running[event.slot]
         self._finished_task_seconds += max(0.0, end_time - task.attempt.start_time)
-        self.health.effect_count += task.has_user_effects
         self._perform_actions(self._scheduler.handle_event(event))
 
     def handle_tick(self, now: float) -> None:
@@ -284,9 +295,6 @@ class NodeMachine:
         self.health.running_count = len(attempts)
         self.health.finished_block_tasks = self._scheduler.finished_count
         self.health.oldest_sequence = self._scheduler.get_oldest_sequence() if self._epoch else 0
-        self.health.effect_count += any(
-            task.has_user_effects for task in self._scheduler.issue.running.values()
-        )
         self.health.received_bytes = self.traffic.total_bytes
         return encode_health(self.health)
 

@@ -35,7 +35,14 @@ from reorder.node.stopping import (
 from reorder.node.transfer_pool import TransferPool
 from reorder.protocol.bulk import Upload
 from reorder.protocol.cluster import Member, Rejected, Shutdown, get_software_versions
-from reorder.protocol.coordination import EncodedView, LeaderContact, StopResult, StopSubscription
+from reorder.protocol.coordination import (
+    READER_PREFIX,
+    READER_TIMEOUT,
+    EncodedView,
+    LeaderContact,
+    StopResult,
+    StopSubscription,
+)
 from reorder.protocol.link import DRAIN_TIMEOUT, LinkMessage
 from reorder.protocol.messages import DataMessage
 from reorder.storage.store import BlockStore
@@ -61,6 +68,7 @@ class NodeServer:
         self._loop = asyncio.get_running_loop()
         self._stopped = asyncio.Event()
         self._stop_subscribers: set[str] = set()
+        self._reader_deadlines: dict[str, float] = {}
         self._is_advance_scheduled = False
         self._is_busy_tick_scheduled = False
         self._core_load = CoreLoadSampler()
@@ -95,7 +103,7 @@ class NodeServer:
             config.max_transfer_processes,
             lambda peer, byte_count: self._machine.traffic.add_bytes(peer, byte_count),
             self._schedule_advance,
-            lambda: self._machine.health.record_failure(TRANSFER_CRASH_SECONDS),
+            lambda: self._machine.handle_transfer_crash(TRANSFER_CRASH_SECONDS),
         )
 
     async def serve(self) -> None:
@@ -229,6 +237,8 @@ class NodeServer:
             return
         if self._stopped.is_set():
             return
+        if peer.startswith(READER_PREFIX):
+            self._reader_deadlines[peer] = time.monotonic() + READER_TIMEOUT
         view, link = self._machine.view, self._machine.link
         self._machine.handle_message(peer, message, time.monotonic())
         if type(message) in (LeaderContact, EncodedView) and self._machine.view is not None:
@@ -252,7 +262,13 @@ class NodeServer:
 
     def _handle_link_failure(self, peer: str) -> None:
         self._stop_subscribers.discard(peer)
-        if not self._stopped.is_set():
+        if self._stopped.is_set():
+            return
+        if peer.startswith(READER_PREFIX):
+            self._reader_deadlines.pop(peer, None)
+            self._machine.forget_reader(peer)
+            self._schedule_advance()
+        else:
             self._machine.handle_link_failure(peer, time.monotonic())
 
     def _handle_result(self, slot: int, result: TaskResult) -> None:
@@ -276,6 +292,9 @@ class NodeServer:
         if self._stopped.is_set():
             return
         now = time.monotonic()
+        for peer in [peer for peer, deadline in self._reader_deadlines.items() if now > deadline]:
+            self._endpoint.disconnect(peer)
+            self._handle_link_failure(peer)
         self._core_load.update_metrics(self._machine.health, self._pool.get_pids(), now)
         metrics = self._store.get_metrics() | self._machine.get_metrics() | self._machine.measure_health(now)
         self._machine.link.set_metrics(metrics)

@@ -8,14 +8,21 @@ import os
 import secrets
 import shutil
 from abc import ABC, abstractmethod
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import groupby
 from pathlib import Path
-from typing import Self
+from typing import Self, TypeVar
 
 from reorder.durability import sync_ancestors, sync_path
+from reorder.primitives.nfs import (
+    REMOVAL_ERRORS,
+    SILLY_RENAME_PREFIX,
+    revalidate_directories,
+    suppress_removal,
+)
 from reorder.primitives.payload import Payload, pack_importable
 
 Buffer = bytes | bytearray | memoryview
@@ -24,6 +31,8 @@ RangeRead = tuple[str, int, memoryview]
 
 TEMPORARY_SUFFIX = ".tmp"
 WRITE_BUFFER_BYTES = 512 << 10
+
+_Result = TypeVar("_Result")
 
 
 class TruncatedObjectError(OSError):
@@ -146,7 +155,12 @@ class DirectoryBlockStore(BlockStore):
 
     def put_object(self, key: str, buffers: Iterable[Buffer], *, sync: bool = True) -> None:
         with self._write_temporary_file(path := self.get_url(key), buffers, sync) as temporary_path:
-            os.rename(temporary_path, path)
+            inode = os.stat(temporary_path).st_ino
+            try:
+                os.rename(temporary_path, path)
+            except FileNotFoundError:
+                if not self._has_inode(key, inode):
+                    raise
 
     def create_object(self, key: str, buffers: Iterable[Buffer], *, sync: bool = True) -> bool:
         return self._create_file(key, buffers, sync)
@@ -159,9 +173,28 @@ class DirectoryBlockStore(BlockStore):
             try:
                 os.link(temporary_path, path)
             except FileExistsError:
-                # NFS reports this also for a request that it has repeated.
-                return os.stat(temporary_path).st_nlink > 1
+                return self._has_inode(key, os.stat(temporary_path).st_ino)
         return True
+
+    def _has_inode(self, key: str, inode: int) -> bool:
+        """NFS can report an error for a link or a rename that it has performed, and then retransmitted."""
+        revalidate_directories([os.path.dirname(path := self.get_url(key))])
+        with suppress_removal():
+            return os.stat(path).st_ino == inode
+        return False
+
+    def _read_path(self, key: str, read: Callable[[str], _Result]) -> _Result:
+        """Call read again if another host may have created, replaced or removed key."""
+        path = self.get_url(key)
+        with suppress_removal():
+            return read(path)
+        revalidate_directories(reversed(Path(path).parents))
+        try:
+            return read(path)
+        except OSError as error:
+            if error.errno in REMOVAL_ERRORS:
+                raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path) from None
+            raise
 
     def sync_prefix(self, prefix: str) -> None:
         with suppress(PermissionError):  # This user cannot read the parent of url, and has not created url.
@@ -172,25 +205,29 @@ class DirectoryBlockStore(BlockStore):
 
     def _read_file(self, key: str) -> bytes | None:
         try:
-            return Path(self.get_url(key)).read_bytes()
+            return self._read_path(key, lambda path: Path(path).read_bytes())
         except FileNotFoundError:
             return None
 
     def read_ranges(self, ranges: Sequence[RangeRead]) -> None:
         for key, object_ranges in groupby(ranges, lambda item: item[0]):
-            with open(self.get_url(key), "rb", buffering=0) as file:
-                for _, offset, buffer in object_ranges:
-                    stop, remainder = offset + buffer.nbytes, buffer.cast("B") if buffer.nbytes else None
-                    while remainder:
-                        if not (count := os.preadv(file.fileno(), [remainder], stop - len(remainder))):
-                            raise self._make_truncation_error(key, stop)
-                        remainder = remainder[count:]
+            self._read_path(key, partial(self._read_file_ranges, list(object_ranges)))
+
+    def _read_file_ranges(self, ranges: Sequence[RangeRead], path: str) -> None:
+        with open(path, "rb", buffering=0) as file:
+            for key, offset, buffer in ranges:
+                stop, remainder = offset + buffer.nbytes, buffer.cast("B") if buffer.nbytes else None
+                while remainder:
+                    if not (count := os.preadv(file.fileno(), [remainder], stop - len(remainder))):
+                        raise self._make_truncation_error(key, stop)
+                    remainder = remainder[count:]
 
     def _scan_directory(self, prefix: str) -> list[os.DirEntry[str]]:
         try:
-            return list(os.scandir(self.get_url(prefix)))
+            entries = self._read_path(prefix, lambda path: list(os.scandir(path)))
         except FileNotFoundError:
             return []
+        return [entry for entry in entries if not entry.name.startswith(SILLY_RENAME_PREFIX)]
 
     def list_objects(self, prefix: str = "") -> dict[str, int]:
         sizes = {}
@@ -199,7 +236,7 @@ class DirectoryBlockStore(BlockStore):
                 inner_sizes = self.list_objects(os.path.join(prefix, entry.name))
                 sizes.update({f"{entry.name}/{key}": size for key, size in inner_sizes.items()})
             else:
-                with suppress(FileNotFoundError):
+                with suppress_removal():
                     sizes[entry.name] = entry.stat().st_size
         return sizes
 

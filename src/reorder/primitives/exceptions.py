@@ -16,7 +16,7 @@ from dataclasses import FrozenInstanceError
 from functools import partial
 from itertools import islice
 from types import MemberDescriptorType, TracebackType
-from typing import Any
+from typing import Any, NoReturn, Self
 
 import cloudpickle
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID, _make_skeleton_class, _make_skeleton_enum
@@ -28,14 +28,21 @@ from reorder.user_code.class_loading import ClassReferenceMixin
 from reorder.user_code.user_modules import PACKAGE_DIRECTORY
 
 MAX_ENCODED_BYTES = 1 << 20
+MAX_BRIEF_BYTES = 2048
+MAX_INLINE_VALUE_BYTES = 384 << 10
+"""Of the arguments and attributes that every failing task reports."""
+MAX_VALUE_BYTES = 256 << 20
+"""Of those of the one exception that the program receives."""
 
 _MAX_EXCEPTIONS = 16
 _MAX_FRAMES = 48
 _MAX_ITEMS = 64
 _MAX_TEXT_LENGTH = 8192
 _MAX_NAME_LENGTH = 256
-_MAX_TOTAL_VALUE_BYTES = 384 << 10
-_MAX_BRIEF_BYTES = 2048
+_OMISSION_MESSAGE = (
+    "this value of the task's exception was too large to send. Repeat the call in the client, "
+    "for example with ro.get_fault().rerun_task()"
+)
 
 
 class _EncodedValue(Struct, array_like=True):
@@ -43,6 +50,42 @@ class _EncodedValue(Struct, array_like=True):
     """None if the value is unpicklable or too large."""
     text: str
     """Substitute for a value that cannot be restored."""
+    is_too_large: bool = False
+
+
+class OmittedValue:
+    """Stands for an argument that was too large to send. It can be formatted, and any other use raises."""
+
+    def __init__(self, text: str) -> None:
+        self._text = text
+
+    def __repr__(self) -> str:
+        return self._text
+
+    def _reject_use(self, *arguments: object, **keywords: object) -> NoReturn:
+        raise TypeError(_OMISSION_MESSAGE)
+
+    __str__ = __repr__
+    __array__ = __bool__ = __contains__ = __eq__ = __ne__ = __getitem__ = __iter__ = __len__ = _reject_use
+
+    def __getattribute__(self, name: str) -> Any:
+        if not name.startswith("_"):
+            raise AttributeError(_OMISSION_MESSAGE)
+        return object.__getattribute__(self, name)
+
+
+class _OmittedBytes(OmittedValue, bytes):
+    """The C code of UnicodeDecodeError needs bytes as the object, and otherwise formats no message."""
+
+    def __new__(cls, text: str) -> Self:
+        return super().__new__(cls)
+
+
+class _OmittedString(OmittedValue, str):
+    """The same for the other subclasses of UnicodeError."""
+
+    def __new__(cls, text: str) -> Self:
+        return super().__new__(cls)
 
 
 class _Frame(Struct, array_like=True):
@@ -72,21 +115,35 @@ class _ExceptionRecord(Struct, array_like=True):
     members: list[int] = []
     """The exceptions of a group."""
     task_output: str = ""
+    has_omitted_values: bool = False
+    """Set in the first record, for all of them."""
 
 
-def encode_exception(error: BaseException, task_output: str = "", is_brief: bool = False) -> bytes:
-    """Return at most MAX_ENCODED_BYTES that describe error and its chain. Never raises.
+def encode_exception(
+    error: BaseException, task_output: str = "", max_value_bytes: int = MAX_INLINE_VALUE_BYTES
+) -> bytes:
+    """Describe error and its chain. Never raises.
 
-    With is_brief, large arguments and attributes are replaced by their text, and task_output is cut.
+    By default the result has at most MAX_ENCODED_BYTES. With MAX_BRIEF_BYTES, task_output is cut too.
     """
-    encoder = _Encoder(_MAX_BRIEF_BYTES if is_brief else _MAX_TOTAL_VALUE_BYTES)
+    encoder, is_brief = _Encoder(max_value_bytes), max_value_bytes == MAX_BRIEF_BYTES
     with suppress(BaseException):
         encoder.add_exception(error)
-        encoder.records[0].task_output = task_output[-_MAX_BRIEF_BYTES:] if is_brief else task_output
+        encoder.records[0].task_output = task_output[-MAX_BRIEF_BYTES:] if is_brief else task_output
         data = msgpack.encode(encoder.records)
-        if len(data) <= MAX_ENCODED_BYTES:
+        if len(data) <= MAX_ENCODED_BYTES + max(0, max_value_bytes - MAX_INLINE_VALUE_BYTES):
             return data
     return msgpack.encode([encoder.summarize_exception(error)])
+
+
+def has_omitted_values(data: bytes) -> bool:
+    """Return whether a larger max_value_bytes could add to the encoded exception."""
+    return msgpack.decode(data, type=list[_ExceptionRecord])[0].has_omitted_values
+
+
+def decode_message(data: bytes) -> str:
+    """Return str() of the encoded exception in the task, where it had all its values."""
+    return msgpack.decode(data, type=list[_ExceptionRecord])[0].message
 
 
 def unwrap_frozen_error(error: BaseException) -> BaseException:
@@ -251,7 +308,7 @@ class _Encoder:
         index = self._indices[id(error)] = len(self.records)
         record = self.summarize_exception(error)
         self.records.append(record)
-        record.type_data = self._pickle_value(type(error))
+        record.type_data = self._admit_pickle(_pickle_value(type(error)))
         if isinstance(error, BaseExceptionGroup):
             record.args = [self._encode_value(error.message)]
             indices = [self.add_exception(member) for member in error.exceptions]
@@ -259,31 +316,39 @@ class _Encoder:
         else:
             record.args = [self._encode_value(value) for value in error.args[:_MAX_ITEMS]]
             if type(error).__reduce__ is not _get_builtin_base(type(error)).__reduce__:
-                record.instance_data = self._pickle_value(error)
+                record.instance_data = self._admit_pickle(_pickle_value(error))
         for name, value in list(_get_attributes(error).items())[:_MAX_ITEMS]:
-            record.attributes[name] = self._encode_value(value)
+            # The interpreter sets obj for each misspelled attribute of a tile, and no pickle includes it.
+            is_optional = name == "obj" and isinstance(error, AttributeError)
+            record.attributes[name] = self._encode_value(value, is_optional)
         record.notes = [_format_text(str, note) for note in getattr(error, "__notes__", ())[:_MAX_ITEMS]]
         record.cause = self.add_exception(error.__cause__)
         record.context = self.add_exception(error.__context__)
         record.suppress_context = error.__suppress_context__
         return index
 
-    def _encode_value(self, value: object) -> _EncodedValue:
-        data = self._pickle_value(value)
+    def _encode_value(self, value: object, is_optional: bool = False) -> _EncodedValue:
+        pickled = _pickle_value(value)
+        is_skipped = is_optional and len(pickled or b"") > min(self._remaining_bytes, MAX_INLINE_VALUE_BYTES)
+        data = None if is_skipped else self._admit_pickle(pickled)
         max_length = _MAX_TEXT_LENGTH if data is None else _MAX_NAME_LENGTH
-        return _EncodedValue(data, _format_text(str if isinstance(value, str) else repr, value, max_length))
+        text = _format_text(str if isinstance(value, str) else repr, value, max_length)
+        return _EncodedValue(data, text, is_too_large=data is not pickled)
 
-    def _pickle_value(self, value: object) -> bytes | None:
-        for pickler_type in (_CheckingPickler, _ClassReferencePickler):
-            with suppress(BaseException):
-                pickler_type(buffer := io.BytesIO()).dump(value)
-                break
-        else:
+    def _admit_pickle(self, data: bytes | None) -> bytes | None:
+        if len(data or b"") > self._remaining_bytes:
+            self.records[0].has_omitted_values = True
             return None
-        if len(data := buffer.getvalue()) > self._remaining_bytes:
-            return None
-        self._remaining_bytes -= len(data)
+        self._remaining_bytes -= len(data or b"")
         return data
+
+
+def _pickle_value(value: object) -> bytes | None:
+    for pickler_type in (_CheckingPickler, _ClassReferencePickler):
+        with suppress(BaseException):
+            pickler_type(buffer := io.BytesIO()).dump(value)
+            return buffer.getvalue()
+    return None
 
 
 class _CheckingPickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -333,6 +398,10 @@ def _unpickle_value(data: bytes | None, default: object = None) -> Any:
     return default
 
 
+def _decode_value(value: _EncodedValue) -> Any:
+    return OmittedValue(value.text) if value.is_too_large else _unpickle_value(value.data, value.text)
+
+
 def _build_exception(record: _ExceptionRecord, members: list[BaseException]) -> BaseException:
     error_type = _unpickle_value(record.type_data)
     instance = _unpickle_value(record.instance_data)
@@ -347,17 +416,27 @@ def _build_exception(record: _ExceptionRecord, members: list[BaseException]) -> 
 def _restore_instance(
     error_type: type[BaseException], record: _ExceptionRecord, members: list[BaseException]
 ) -> BaseException:
-    args = tuple(_unpickle_value(value.data, value.text) for value in record.args)
+    args = tuple(map(_decode_value, record.args))
     error: BaseException
     if issubclass(error_type, BaseExceptionGroup):
-        error = BaseExceptionGroup.__new__(error_type, args[0], members)
+        message = record.args[0].text if record.args[0].is_too_large else args[0]
+        error = BaseExceptionGroup.__new__(error_type, message, members)
     else:
         error = _get_builtin_base(error_type).__new__(error_type)
         object.__setattr__(error, "args", args)
     for name, value in record.attributes.items():
         with suppress(AttributeError, TypeError):
-            object.__setattr__(error, name, _unpickle_value(value.data, value.text))
+            object.__setattr__(error, name, _decode_attribute(error, name, value))
     return error
+
+
+def _decode_attribute(error: BaseException, name: str, value: _EncodedValue) -> Any:
+    """The interpreter and the traceback module assume the types of some attributes."""
+    if value.is_too_large and isinstance(error, UnicodeError) and name == "object":
+        return (_OmittedBytes if isinstance(error, UnicodeDecodeError) else _OmittedString)(value.text)
+    if value.is_too_large and isinstance(error, SyntaxError) and name in vars(SyntaxError):
+        return value.text if name == "msg" else None
+    return _decode_value(value)
 
 
 def _build_traceback(frames: list[_Frame]) -> TracebackType | None:

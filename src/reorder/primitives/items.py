@@ -13,7 +13,14 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.primitives.exceptions import encode_exception, load_in_client, unwrap_frozen_error
+from reorder.primitives.exceptions import (
+    MAX_ENCODED_BYTES,
+    MAX_INLINE_VALUE_BYTES,
+    MAX_VALUE_BYTES,
+    encode_exception,
+    load_in_client,
+    unwrap_frozen_error,
+)
 from reorder.primitives.execution import send_result
 from reorder.primitives.payload import Payload, pack_object, pack_watched_object
 from reorder.user_code.installed_code import record_named_files
@@ -60,7 +67,9 @@ def pack_items(
             watch.check_item(shared.values[shared_count:])
     if watch:
         watch.check_final_state()
-    apply = partial(apply_or_catch if returns_exceptions else apply_to_item, function)
+    apply = partial(apply_to_item, function)
+    if returns_exceptions:
+        apply = partial(apply_or_catch, function, max_value_bytes=_get_value_limit(len(values)))
     common_ids = find_common_generators(pickled_items)
     # Pickling the kernel advances the generators that it reaches.
     states = [
@@ -84,6 +93,12 @@ def pack_items(
             pickled_items[index] = pickle_item(values[index], shared, states[index])
         kernel = pack_object(partial(apply, tuple(shared.values)))
     return kernel, pickled_items
+
+
+def _get_value_limit(item_count: int) -> int:
+    """Return max_value_bytes for one returned exception. Every item can fail, and the client holds all."""
+    item_bytes = MAX_VALUE_BYTES // max(1, item_count)
+    return min(max(item_bytes, MAX_INLINE_VALUE_BYTES), MAX_RESULT_BYTES - MAX_ENCODED_BYTES)
 
 
 def _can_run_code(items: Any) -> bool:
@@ -169,7 +184,10 @@ class UnlimitedResult(NamedTuple):
 
 
 def apply_or_catch(
-    function: Callable[[Any], Any], shared_values: Sequence[Any], encoded_item: NDArray[np.uint8]
+    function: Callable[[Any], Any],
+    shared_values: Sequence[Any],
+    encoded_item: NDArray[np.uint8],
+    max_value_bytes: int,
 ) -> NDArray[np.bool_]:
     """Like apply_to_item, with a CaughtError as the result if function raises an Exception."""
 
@@ -177,7 +195,7 @@ def apply_or_catch(
         try:
             return function(item)
         except Exception as error:
-            result = CaughtError(encode_exception(unwrap_frozen_error(error)))
+            result = CaughtError(encode_exception(unwrap_frozen_error(error), "", max_value_bytes))
             traceback.clear_frames(error.__traceback__)
             return result
 

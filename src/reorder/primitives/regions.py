@@ -201,19 +201,23 @@ def split_sparse_region(region: Region, get_source: Callable[[Region], Region], 
     return [piece for half in halve_axis(axis) for piece in split_sparse_region(half, get_source, limit)]
 
 
+def find_cell_indices(cells: Grid, points: NDArray[np.int64]) -> Any:
+    positions = [
+        np.searchsorted(get_bounds(chunks), row, "right") - 1
+        for chunks, row in zip(cells, points, strict=True)
+    ]
+    return np.ravel_multi_index(positions, get_chunk_counts(cells))
+
+
 @lru_cache(maxsize=16)
 def group_points(
     point_bytes: bytes, start: int, stop: int, cells: Grid
 ) -> list[tuple[Region, NDArray[np.intp], tuple[NDArray[np.int64], ...]]]:
     """Group points start to stop by cell. Return (bounding box, positions, indices in the box) per group."""
+    if start == stop:
+        return []
     points = np.frombuffer(point_bytes, np.int64).reshape(len(cells), -1)[:, start:stop]
-    cell_indices = np.ravel_multi_index(
-        [
-            np.searchsorted(get_bounds(chunks), row, "right") - 1
-            for chunks, row in zip(cells, points, strict=True)
-        ],
-        get_chunk_counts(cells),
-    )
+    cell_indices = find_cell_indices(cells, points)
     order = np.argsort(cell_indices, kind="stable")
     groups = []
     for positions in np.split(order, np.flatnonzero(np.diff(cell_indices[order])) + 1):

@@ -8,6 +8,7 @@ from math import inf
 from msgspec import Struct, field, msgpack
 
 from reorder.protocol.cluster import (
+    Catalog,
     Cut,
     CutCommitted,
     HistoryPosition,
@@ -25,6 +26,14 @@ MAX_COMPRESSED_VIEW_BYTES = 4 << 20
 """A larger view is mostly compressed bindings. Compressing it again would outlast an election timeout."""
 ORIGINAL_HISTORY_ID = "original"
 """The history id of a cluster until `reorder restore` assigns one, and of the releases up to 0.4."""
+STANDBY_DRIVER_PREFIX = "checkpoint-standby"
+"""Of the peer name of a driver that writes a checkpoint in place of a client."""
+FINAL_DRIVER_PREFIX = f"{STANDBY_DRIVER_PREFIX}-final"
+"""Of the standby driver of a cluster that is shutting down. It displaces an attached client."""
+READER_PREFIX = "reader-"
+"""Of the peer name of a read-only client, which is new for each download."""
+READER_TIMEOUT = 10.0
+"""A node closes the link of a read-only client that is silent for this long, and ends its leases."""
 
 
 class DriverIdentity(Struct, frozen=True, array_like=True):
@@ -61,6 +70,8 @@ class LeaderContact(ControlMessage):
     """No repair has progressed for a while, so no former holder should expect the release of a shard."""
     requests_speed_probe: bool = False
     """The node should measure its speed, and report it in its metrics."""
+    effect_pause_number: int = 0
+    """Unless it is 0, the driver should start no launch with side effects, because an epoch is planned."""
 
 
 class NotLeader(ControlMessage):
@@ -132,6 +143,8 @@ class DriverHeartbeat(Heartbeat):
     """As in a Binding, for any value of the driver that is live or being computed."""
     lacks_capacity: bool = False
     """A launch waits until the unhealthy members hold shards again."""
+    confirmed_pause_number: int = 0
+    """The effect_pause_number of the last LeaderContact, or 0 while a launch has uncommitted side effects."""
 
 
 class DetachRequest(ControlMessage):
@@ -244,6 +257,28 @@ class StatusRequest(ControlMessage):
     """Answered by ClusterStatus or NotLeader."""
 
 
+class CatalogRequest(ControlMessage):
+    """From a read-only client. Answered by CatalogExcerpt or NotLeader, and changes nothing."""
+
+    key_prefix: str | None = None
+    """Selects bindings. None selects none."""
+    version_ids: list[int] | None = None
+    """Selects versions. None selects all."""
+    position: HistoryPosition | None = None
+    """At which the sender has obtained its version ids."""
+    view_position: HistoryPosition | None = None
+    """At which the sender has obtained its view."""
+
+
+class CatalogExcerpt(ControlMessage):
+    position: HistoryPosition
+    contains_position: bool
+    """The position of the request is this one or an earlier one, so its version ids name the same values."""
+    catalog: Catalog
+    view: EncodedView | None
+    """None if the sender of the request has it."""
+
+
 class ReplaceRequest(ControlMessage):
     old_address: str
     new_address: str
@@ -274,5 +309,5 @@ class RequestDone(ControlMessage):
 
 
 ClientRequest = FindLeader | NodeHeartbeat | DriverHeartbeat | DetachRequest | CommitRequest | PeerReached
-AdminRequest = StatusRequest | ReplaceRequest | ShutdownRequest | DrainRequest
-AdminReply = ClusterStatus | RequestDone | NotLeader
+AdminRequest = StatusRequest | CatalogRequest | ReplaceRequest | ShutdownRequest | DrainRequest
+AdminReply = ClusterStatus | CatalogExcerpt | RequestDone | NotLeader

@@ -14,6 +14,8 @@ class HealthMetrics(Struct, gc=False):
     """Tasks that hung or were killed here and finished on another host, and killed transfer processes."""
     failure_seconds: float = 0.0
     """The delay that they caused."""
+    transfer_crash_count: float = 0
+    """The killed transfer processes among them."""
     stuck_executors: float = 0
     """Those that were killed and have not exited."""
     probe_count: float = 0
@@ -25,8 +27,6 @@ class HealthMetrics(Struct, gc=False):
     oldest_sequence: float = 0
     """Of the launches that are open on the node, or 0."""
     running_count: float = 0
-    effect_count: float = 0
-    """Grows while the node runs functions with side effects."""
     core_utilization: float = 0.0
     """Of the node's cores since its previous tick, by any process, the kernel or the hypervisor."""
     executor_cpu_share: float = 0.0
@@ -35,6 +35,10 @@ class HealthMetrics(Struct, gc=False):
     def record_failure(self, seconds: float) -> None:
         self.failure_count += 1
         self.failure_seconds += seconds
+
+    def record_transfer_crash(self, seconds: float) -> None:
+        self.record_failure(seconds)
+        self.transfer_crash_count += 1
 
     def record_probe(self, seconds: float) -> None:
         self.probe_count += 1

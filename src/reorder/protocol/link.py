@@ -89,6 +89,10 @@ class CoordinatorLink:
         """Kept current by the driver. See DriverHeartbeat."""
         self.lacks_capacity = False
         """Set by the driver. See DriverHeartbeat."""
+        self.are_effects_paused = False
+        """The driver must start no launch with side effects, because a new epoch could repeat them."""
+        self._effect_pause_number = 0
+        self._has_uncommitted_effects = False
         self.lease_deadline = -inf
         """Until this time, the node may run tasks with external effects."""
         self.position: HistoryPosition | None = None
@@ -155,6 +159,17 @@ class CoordinatorLink:
     def set_metrics(self, metrics: dict[str, float]) -> None:
         """Set the values that the following heartbeats carry to the status command."""
         self._metrics = {name: float(value) for name, value in metrics.items()}
+
+    def report_metric(self, name: str, value: float) -> None:
+        """Change one of the metrics, and send them at once."""
+        self._metrics = self._metrics | {name: float(value)}
+        self._send_heartbeat()
+
+    def set_uncommitted_effects(self, has_uncommitted_effects: bool) -> None:
+        """For the driver: pass True before the dispatch of a launch with side effects."""
+        self._has_uncommitted_effects = has_uncommitted_effects
+        if self._effect_pause_number and not has_uncommitted_effects:
+            self._send_heartbeat()
 
     def request_commit(self, epoch: Epoch, cut: Cut) -> None:
         """Retry cut until CutCommitted, or a newer View whose catalog.cut_number tells the outcome.
@@ -293,6 +308,9 @@ class CoordinatorLink:
         self.lease_deadline = max(self.lease_deadline, message.lease_deadline)
         self.history_id = self.history_id or message.history_id
         old, new = self.position, message.position
+        self._effect_pause_number = message.effect_pause_number
+        # The end of a pause can arrive before the view of the epoch that has ended it.
+        self.are_effects_paused = bool(self._effect_pause_number or (new and new.epoch > self._epoch))
         if (
             old
             and new
@@ -399,6 +417,7 @@ class CoordinatorLink:
                 self.has_uncommitted_work,
                 self.pins_level,
                 self.lacks_capacity,
+                0 if self._has_uncommitted_effects else self._effect_pause_number,
             )
         else:
             shards = sorted(self._repaired_shards), sorted(self._former_shards)

@@ -67,6 +67,10 @@ class TaskFault(Struct, frozen=True, array_like=True):
     key: TaskKey
     kind: FaultKind
     detail: bytes
+    full_detail: bytes = b""
+    """The exception with the large values that detail omits. Watermark.record_fault removes and keeps it."""
+    is_abridged: bool = False
+    """The node sends the fault again with its full_detail once a Squash has this key."""
 
 
 class TaskOutput(Struct, frozen=True, array_like=True):

@@ -88,6 +88,8 @@ class Watermark:
         """Every command received with a sequence number up to value is finished or squashed."""
         self.fault: TaskFault | None = None
         """The least fault in the subtree."""
+        self._full_detail = b""
+        """Of fault, if it is this node's. Thousands of tasks can fail, each with a tile in its exception."""
         self._party_counts: OrderedDict[SequenceNumber, int] = OrderedDict()
         self._forwarded: dict[str, deque[SequenceNumber]] = {}
 
@@ -118,16 +120,21 @@ class Watermark:
 
     def record_fault(self, fault: TaskFault) -> None:
         """Keep the least fault. One for a command that is no longer open belongs to squashed work."""
-        if fault.key[0] in self._party_counts and (self.fault is None or fault.key < self.fault.key):
-            self.fault = fault
+        is_least = fault.key[0] in self._party_counts and (self.fault is None or fault.key < self.fault.key)
+        if is_least or (self.fault is not None and self.fault.is_abridged and fault.key == self.fault.key):
+            self.fault, self._full_detail = fault, fault.full_detail
+            if fault.full_detail:
+                self.fault = TaskFault(fault.key, fault.kind, fault.detail, is_abridged=True)
 
     def squash_commands(self, key: TaskKey) -> None:
-        """Forget the commands and the fault that start after key."""
+        """Forget the commands and the fault that start after key. Complete an abridged fault at key."""
         counts = self._party_counts
         while counts and (next(reversed(counts)), 0, 0) > key:
             counts.popitem()
         if self.fault is not None and self.fault.key > key:
-            self.fault = None
+            self.fault, self._full_detail = None, b""
+        elif self.fault is not None and self.fault.key == key and self._full_detail:
+            self.fault, self._full_detail = TaskFault(key, self.fault.kind, self._full_detail), b""
 
 
 class RetireTree:

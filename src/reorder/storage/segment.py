@@ -8,12 +8,13 @@ import secrets
 import struct
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
 import xxhash
 
+from reorder.durability import sync_path
 from reorder.protocol.identifiers import VersionId
 from reorder.protocol.messages import Location
 from reorder.protocol.version import BlockKey
@@ -145,6 +146,16 @@ def list_version_ids(directory: Path) -> dict[Path, int]:
     """Return the version id in the name of each segment."""
     matches = {path: _FILE_NAME.fullmatch(path.name) for path in directory.glob("*.segment")}
     return {path: int(match[1]) for path, match in matches.items() if match}
+
+
+def rename_segments(directory: Path, check_lease: Callable[[], None]) -> None:
+    """Give each segment a path that was never used. check_lease is called before each rename."""
+    for path in list(directory.glob("*.segment")):
+        if match := _FILE_NAME.fullmatch(path.name):
+            check_lease()
+            with suppress(FileNotFoundError):
+                path.rename(create_segment_path(directory, (VersionId(int(match[1])), int(match[2]))))
+    sync_path(directory)
 
 
 def find_conflicting_segments(paths: Iterable[Path]) -> list[Path]:

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
+from reorder.durability import check_ownership
 from reorder.protocol.messages import Location
 from reorder.protocol.version import BlockKey
 from reorder.storage.interface import CorruptSegmentError
@@ -95,6 +96,7 @@ def write_durable_batch(directory: Path, jobs: list[WriteJob]) -> None:
     except (OSError, CorruptSegmentError) as error:
         for job in jobs:
             job.error = job.error or OSError(f"cannot fsync the directory: {error.__cause__ or error}")
+    check_ownership()
 
 
 def _run_job(directory: Path, job: WriteJob) -> None:

@@ -7,6 +7,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from reorder.durability import check_ownership
 from reorder.protocol.identifiers import VersionId
 from reorder.protocol.messages import Location
 from reorder.protocol.version import BlockKey
@@ -176,6 +177,7 @@ def _unlink_paths(paths: list[str]) -> None:
     for path in paths:
         # A file that survives is a valid copy of its key, which the node discards again after a restart.
         with suppress(OSError):
+            check_ownership()
             os.unlink(path)
 
 

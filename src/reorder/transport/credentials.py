@@ -3,6 +3,7 @@
 import os
 import secrets
 import tempfile
+from collections.abc import Callable
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
@@ -104,8 +105,10 @@ class _FileHeader(Struct):
     format_version: int
 
 
-def write_connection_file(path: str | os.PathLike[str], info: ConnectionInfo) -> None:
-    """Replace path atomically with a file that only its owner can read."""
+def write_connection_file(
+    path: str | os.PathLike[str], info: ConnectionInfo, check_lease: Callable[[], None] = lambda: None
+) -> None:
+    """Replace path atomically with a file that only its owner can read, unless check_lease raises."""
     path = Path(path)
     content = msgspec.json.encode({"format_version": FORMAT_VERSION, **msgspec.structs.asdict(info)})
     descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")  # Mode 0600.
@@ -114,6 +117,7 @@ def write_connection_file(path: str | os.PathLike[str], info: ConnectionInfo) ->
             file.write(msgspec.json.format(content) + b"\n")
             file.flush()
             os.fsync(descriptor)
+        check_lease()
         os.replace(temporary_path, path)
         sync_ancestors(path)
     finally:

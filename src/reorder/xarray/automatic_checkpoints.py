@@ -9,7 +9,7 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Mapping
-from contextlib import suppress
+from contextlib import closing, suppress
 from hashlib import blake2b
 from math import inf
 from typing import Any
@@ -23,6 +23,7 @@ from reorder.deploy.batch.deadline import MAX_OVERTIME, estimate_lead, find_dead
 from reorder.deploy.batch.state import read_job_table
 from reorder.deploy.checkpointing import final_writers
 from reorder.deploy.slurm import have_coordinators_exited
+from reorder.driver.call_site import registered_setups
 from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.driver.frontend.error_delivery import ErrorDelivery
 from reorder.driver.frontend.faults import FaultHistory, label_registers
@@ -35,7 +36,7 @@ from reorder.files.checkpoints.catalog import Manifest, describe_checkpoint, rea
 from reorder.files.checkpoints.client_writing import ClientWrite, FileReferenceError
 from reorder.files.checkpoints.cluster_records import ClusterRecord
 from reorder.files.checkpoints.restoring import add_refill_sources
-from reorder.files.checkpoints.writing import write_arrays
+from reorder.files.checkpoints.writing import RestoredCheck, write_arrays
 from reorder.files.object_store.block_store import open_block_store
 from reorder.primitives.block_store import BlockStore
 from reorder.primitives.expressions import get_nbytes
@@ -208,8 +209,9 @@ class Checkpointer:
     def _commit_program(self) -> bool:
         """Return whether the program's launches have committed. Their errors are left to its own threads."""
         session, channel, is_last = self._session, self._session.channel, self._is_deadline_near()
-        if session.forwarder.awaits_consumer and not is_last:
-            return False  # A sync point would store a result that may not fit.
+        # A sync point would store a result that may not fit, or keep the lock from the reads beside a block.
+        if (session.forwarder.awaits_consumer or session.queue.has_pending_block) and not is_last:
+            return False
         delivery, session.waiter.delivery = session.waiter.delivery, ErrorDelivery()
         request = SyncRequest(SyncLevel.COMMITTED)
         try:
@@ -282,7 +284,11 @@ class Checkpointer:
                 self._record.digests,
                 self._unreadable_digests,
             ):
-                self._write_from_client(table, digests, is_cancelled)
+                self._check_other_clusters()
+                has_setups = bool(registered_setups.get(self._session))
+                write = ClientWrite(self._session.channel, self.store, is_cancelled, has_setups)
+                with closing(write):
+                    self._write_from_client(write, table, digests, is_cancelled)
         except FileReferenceError:
             self._unreadable_digests = digests
         except DiscardedArrayError:
@@ -292,11 +298,13 @@ class Checkpointer:
                 self._report_failure(error)
 
     def _write_from_client(
-        self, table: dict[str, Value], digests: dict[str, str], is_cancelled: threading.Event
+        self,
+        write: ClientWrite,
+        table: dict[str, Value],
+        digests: dict[str, str],
+        is_cancelled: threading.Event,
     ) -> None:
         session, store, record = self._session, self.store, self._record
-        self._check_other_clusters()
-        write = ClientWrite(session.channel, store, is_cancelled)
         old_documents = write.parent.values if write.parent and write.parent.number == record.number else {}
         encoder, documents, unchanged_keys = ValueEncoder(write.read_array), {}, set[str]()
         for name in (name for name in digests if PUBLISHED_PREFIX + name in table):
@@ -310,7 +318,9 @@ class Checkpointer:
         with write.clean_up():
             entries = write.write_objects(encoder.arrays, unchanged_keys)
             with self._client_publication_lock:
-                if not is_cancelled.is_set() and (manifest := write.create_manifest(documents, entries)):
+                # A displaced client must not supersede the checkpoint of the next driver.
+                is_current = session.is_usable and not is_cancelled.is_set()
+                if is_current and (manifest := write.create_manifest(documents, entries, is_exclusive=True)):
                     self._record_manifest(store, manifest)
                     add_refill_sources(session.channel, store, manifest, encoder.arrays)
                     self._record = replace(record, number=manifest.number, digests=digests)
@@ -392,8 +402,9 @@ class Checkpointer:
         encoder = ValueEncoder()
         documents = {name: encoder.encode_value(value, name) for name, value in values.items()}
         is_last = store is self.store and self._is_deadline_near(lead_count=2)
+        check: RestoredCheck = "skip" if is_last else "record"
         manifest = write_arrays(
-            self._session, store, documents, encoder.arrays, True, "skip" if is_last else "record"
+            self._session, store, documents, encoder.arrays, True, check, is_exclusive=True
         )
         self._record_manifest(store, manifest)
         return manifest
@@ -450,24 +461,39 @@ class Checkpointer:
         if final_writers.get(self._certificate) == self.close:
             del final_writers[self._certificate]
 
-    def close(self) -> None:
-        """Write the last changes, if the cluster can commit. An error of the program stays pending."""
+    def write_committed_changes(self) -> bool:
+        """Write without tasks, for a cluster with too few nodes to commit. Return False if changes remain."""
+        self.stop_thread()
+        view = self._session.channel.view
+        if self._has_changes() and view and view.members:
+            self._run_client_write(threading.Event())
+        return not self._has_changes()
+
+    def close(self) -> bool | None:
+        """Write the last changes. Return whether that succeeded, or None if this client is not the driver.
+
+        An error of the program stays pending.
+        """
         if self._is_closed.is_set() or os.getpid() != self._pid:
-            return
+            return None
         self.stop_thread()
         session, view = self._session, self._session.channel.view
-        if not (session.is_usable and self._has_changes()):
-            return
-        if session.channel.seconds_without_quorum > 2.0 or not view or len(view.members) < view.replica_count:
-            _logger.warning("The cluster cannot commit, so %s lacks its last changes.", self.store.url)
-            return
+        if not session.is_usable:
+            return None
+        if not self._has_changes():
+            return True
+        has_quorum = session.channel.seconds_without_quorum <= 2.0
+        if not has_quorum or not view or len(view.members) < view.replica_count:
+            if not (is_written := has_quorum and self.write_committed_changes()):
+                _logger.warning("The cluster cannot commit, so %s lacks its last changes.", self.store.url)
+            return is_written
         with session.lock:
             try:
                 session.commit()
             except Exception as error:
                 session.waiter.delivery.untrack_error(error)
                 session.waiter.delivery.unraised_error = error
-            self.write_changes()
+            return self.write_changes()
 
 
 def _get_name(key: str) -> str:

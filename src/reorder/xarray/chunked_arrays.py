@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from reorder.array.core import creation
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import apply_blockwise
+from reorder.array.core.bypassing_reads import gather_bypassing
 from reorder.array.core.chunking import normalize_chunks
 from reorder.array.core.lowering import create_array
 from reorder.array.core.reading import gather_expressions
@@ -84,7 +85,9 @@ def gather_arrays(arrays: Sequence[Array]) -> list[NDArray[Any]]:
     if len({array.session for array in arrays}) != 1:
         return [array.compute() for array in arrays]
     with (session := arrays[0].session).get_lock():
-        return gather_expressions(session, [(array.get_expression(), array.tiles) for array in arrays])
+        return gather_bypassing(session, arrays) or gather_expressions(
+            session, [(array.get_expression(), array.tiles) for array in arrays]
+        )
 
 
 def unify_chunks(*args: Any) -> tuple[dict[Any, Any], list[Array]]:

@@ -80,6 +80,18 @@ class ArrayStatements(StatementBuilder):
         output = [f"output {lineno} {kind} {(row, column)}" for row in range(2) for column in range(2)]
         self.add_binding("task_output", source, f"{x} + 1", output=output)
 
+    def add_slow_effects(self):
+        """Launches whose time shows that a host is slow, and then one with an effect for each tile."""
+        self.add_upload("b0", (self.size // 4,) * 2)
+        for _ in range(self.random.randint(1, 6)):
+            source = "ro.map_blocks(spin_tile, b0, 300_000, dtype='int64')"
+            self.add_binding("map_blocks", source, "b0 + 1", "b0")
+        iteration_count, is_declared = self.random.choice([600_000, 10_000_000]), self.random.random() < 0.5
+        arguments = f"{self.lineno}, {self.effect_path!r}, {iteration_count}, side_effects={is_declared}"
+        source = f"ro.map_blocks(append_line, b0, {arguments}, dtype='int64')"
+        self.add_binding("effect", source, "b0 + 1", "b0", is_irreproducible=True)
+        self.add_read("b0")
+
     def add_tile_failure(self, delay=0.0, is_mass_failure=False):
         grid_size = 100 if is_mass_failure else 4
         tiles = [divmod(index, 4) for index in self.random.sample(range(16), self.random.randint(1, 5))]
@@ -103,10 +115,12 @@ class ArrayStatements(StatementBuilder):
         elif kind == "take":
             self.add_statement("take_failure", f"ro.take({x}, {indices}, axis=0)", error=index_error)
         elif kind == "scatter":
-            self.add_statement("scatter_failure", f"{x}[{indices}] = 1", error=index_error)
+            self.add_statement("scatter_failure", f"{x}[{indices}] = 1", target=x, error=index_error)
         elif kind == "power":
             source = f"{x} **= ro.asarray(make_exponents({size}, {seed % size}))"
-            self.add_statement("power_failure", source, error={"type": "ValueError", "message": "negative"})
+            self.add_statement(
+                "power_failure", source, target=x, error={"type": "ValueError", "message": "negative"}
+            )
         else:
             tile = divmod(seed % 16, 4)
             source = f"ro.map_blocks(crash_tile, {x}.rechunk({size // 4}), {tile}, dtype='int64')"

@@ -4,7 +4,7 @@ import random
 from dataclasses import dataclass, field
 
 from tests.audit.functions import NOISE_GRID
-from tests.audit.profiles import FILE_BATCH_KINDS, PROFILES
+from tests.audit.profiles import FILE_BATCH_KINDS, PROFILES, has_large_array
 
 FILENAME = "<audit>"
 MUTABLE_VARIABLES = ("a0", "a1", "b0", "b1")
@@ -25,6 +25,9 @@ class Statement:
     is_unrepeatable: bool = False  # A rerun may differ or fail, and the runtime cannot tell in advance.
     reads_changing_file: bool = False  # If it is deferred, it may raise SourceChangedError.
     has_two_writes: bool = False  # Its first launch has the whole effect, and a second one repeats it.
+    is_partial_sync: bool = False  # It waits only for the launches up to the end of the last block.
+    shown_lineno: int | None = None  # Of a read that bypasses a block: the last write that it shows, or 0.
+    is_in_scratch: bool = False  # The value of its target survives the loss of every node.
     register: str | None = None  # The register that is read.
     error: dict | None = None  # Expected "type", and optionally "message" and "tile_index".
     output: list[str] = field(default_factory=list)
@@ -51,6 +54,7 @@ class StatementBuilder:
             for kind, weight in PROFILES[profile].items()
             if shared_directory or kind not in FILE_BATCH_KINDS
         }
+        self.has_large_array = has_large_array(profile)
         self.registers = registers
         self.shared_directory = shared_directory
         self.effect_path = effect_path

@@ -1,15 +1,36 @@
 """Registers, and files that launches read or write."""
 
-from tests.audit.functions import FILE_ROUTES
+from tests.audit.functions import CHECKPOINT_VARIABLES, FILE_ROUTES
 from tests.audit.statements.arrays import ArrayStatements
 
 DATASET_SUFFIX = "-dataset.zarr/v"
 
 
 class FileStatements(ArrayStatements):
-    def add_register_write(self, register):
-        variable = self.choose_variable()
+    @property
+    def has_file_expressions(self):
+        """A known issue: the stored operand of a checkpointed expression is not refilled."""
+        return bool(self.shared_directory) and "refill" not in self.profile
+
+    def add_launches(self, count):
+        adders = [self.add_safe_write, self.add_safe_binding, self.add_fallible, self.add_upload]
+        adders += [self.add_file_expression]
+        for add in self.random.choices(adders, [8, 4, 4, 1, self.has_file_expressions], k=count):
+            add()
+
+    def add_checkpoint(self, register):
+        url = register.removeprefix("checkpoint:")
+        values = "{" + ", ".join(f"{name!r}: {name}" for name in CHECKPOINT_VARIABLES) + "}"
+        model = f"result = stores[{url!r}] = stack_checkpoint({values})"
+        fields = {"target": register, "is_sync_point": True, "is_commit_point": True}
+        self.add_statement("checkpoint", f"client.checkpoint({url!r}, {values})", model, **fields)
+
+    def add_register_write(self, register, variable=None):
+        variable = variable or self.choose_variable()
         kind, name = register.split(":", 1)
+        if kind == "checkpoint":
+            self.add_checkpoint(register)
+            return
         if name.endswith(DATASET_SUFFIX):
             self.add_dataset_write(register, "replace")
             return
@@ -40,7 +61,11 @@ class FileStatements(ArrayStatements):
 
     def add_register_read(self, register):
         kind, name = register.split(":", 1)
-        array = f"client.get_published({name!r})" if kind == "publish" else f"ro.from_zarr({name!r})"
+        array = {
+            "publish": f"client.get_published({name!r})",
+            "checkpoint": f"stack_checkpoint(ro.restore({name!r}))",
+            "to_zarr": f"ro.from_zarr({name!r})",
+        }[kind]
         source = f"result = describe_array({array})"
         self.add_statement("register_read", source, "pass", register=register, is_sync_point=True)
 
@@ -95,4 +120,4 @@ class FileStatements(ArrayStatements):
             self.add_register_read(register)
         else:
             # A durable sync would have to store the values of large.
-            self.add_sync(is_durable=kind == "durable" and "unfit" not in self.profile)
+            self.add_sync(is_durable=kind == "durable" and not self.has_large_array)

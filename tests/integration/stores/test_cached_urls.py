@@ -18,6 +18,15 @@ def test_store_is_read_through_a_cache(url, options, tmp_path, cache):
     assert ro.from_zarr(url, "rain", storage_options=options).sum().item() == 4
 
 
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_replaced_store_is_read_through_a_cache(url, options, tmp_path, cache):
+    cache_options = {"s3": options, cache: {"cache_storage": str(tmp_path)}}
+    for value in (1, 2):
+        make_dataset(4, rain=value).chunk(time=1).to_zarr(url, mode="w", storage_options=options)
+        assert xr.open_zarr(f"{cache}::{url}", storage_options=cache_options).rain.sum().item() == 4 * value
+    assert list(tmp_path.glob("*.versioned"))
+
+
 def test_server_is_read_through_a_cache(tmp_path):
     make_dataset(4, rain=1).chunk(time=1).to_zarr(tmp_path)
     with serve_directory(tmp_path) as url:

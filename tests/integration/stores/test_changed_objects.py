@@ -116,6 +116,21 @@ def test_incomplete_listing_gives_no_fill_values(url, options, monkeypatch, omit
         ro.to_zarr(ro.zeros(3), url, overwrite=True, storage_options=options)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an overwrite removes only listed objects")
+def test_overwrite_removes_a_chunk_that_the_listing_omits(url, options, monkeypatch):
+    """SeaweedFS 4.18 ends the listing of a directory early if deletions have left empty subdirectories."""
+    ro.to_zarr(ro.asarray(VALUES, chunks=VALUES.shape), url, storage_options=options)
+    list_objects = S3Client.list_objects
+
+    async def list_some_objects(client, prefix):
+        return {name: info for name, info in (await list_objects(client, prefix)).items() if name != "c/0/0"}
+
+    monkeypatch.setattr(S3Client, "list_objects", list_some_objects)
+    fill_values = ro.full(VALUES.shape, np.nan, chunks=VALUES.shape)
+    ro.to_zarr(fill_values, url, overwrite=True, storage_options=options)
+    np.testing.assert_array_equal(zarr.open_array(url, storage_options=options)[...], np.nan)
+
+
 def test_error_of_the_service_is_not_corruption(tmp_path):
     class OverloadedHandler(http.server.SimpleHTTPRequestHandler):
         def do_GET(self):

@@ -1,10 +1,15 @@
 """Services differ in the markers of a truncated page. No listing loops, or passes a part off as the whole."""
 
+import random
+
+import numpy as np
 import pytest
 import s3fs
+import zarr
 
-from reorder.files.object_store import fsspec_clients
+from reorder.files.object_store import fsspec_clients, snapshots
 from reorder.files.object_store.event_loop import wait_for
+from reorder.files.zarr_opening import make_source
 from tests.integration.stores.s3_requests import make_store_client
 
 
@@ -65,3 +70,59 @@ def test_listing_that_cannot_continue_raises(url, options, monkeypatch, markers)
     replace_pages(monkeypatch, "list_objects_v2", lambda _: {"IsTruncated": True, **markers})
     with pytest.raises(OSError, match=f"the listing of {url}/prefix is incomplete"):
         wait_for(make_store_client(url, options).list_objects("prefix"))
+
+
+@pytest.mark.parametrize("start_after", ["sorted", "unsorted", "ignored", "too_late", "refused"])
+def test_key_ranges_are_complete_for_any_boundaries(url, options, monkeypatch, start_after):
+    store_client, generator = make_store_client(url, options), random.Random(0)
+    all_names = [f"c/{index}/0" for index in range(40)]
+    names = []
+
+    async def list_page(_, method, **request):
+        start = int(request.get("ContinuationToken", 0))
+        if "StartAfter" in request and start_after != "ignored":
+            if start_after == "refused":
+                raise OSError("StartAfter is not implemented")
+            start = sum(request["Prefix"] + name <= request["StartAfter"] for name in names)
+            start += generator.randrange(8) if start_after == "too_late" else 0
+        stop = start + generator.randrange(5)
+        items = [{"Key": request["Prefix"] + name, "ETag": name} for name in names[start:stop]]
+        # Leading zeros make the token of an empty page differ from the previous one.
+        token = "0" + request.get("ContinuationToken", str(start)) if stop == start else str(stop)
+        return {"Contents": items, "IsTruncated": stop < len(names), "NextContinuationToken": token}
+
+    monkeypatch.setattr(s3fs.S3FileSystem, "_call_s3", list_page)
+    for _ in range(100):
+        names[:] = generator.sample(all_names, generator.randrange(41))
+        if start_after != "unsorted":
+            names.sort()
+        boundaries = sorted(generator.choices(all_names, k=generator.randrange(8)))
+        objects = wait_for(store_client.list_key_ranges("prefix", boundaries))
+        assert {name: info.version for name, info in objects.items()} == {name: name for name in names}
+
+
+def test_key_range_that_cannot_continue_raises(url, options, monkeypatch):
+    replace_pages(monkeypatch, "list_objects_v2", lambda _: {"IsTruncated": True})
+    with pytest.raises(OSError, match=f"the listing of {url}/prefix is incomplete"):
+        wait_for(make_store_client(url, options).list_key_ranges("prefix", ["a", "b"]))
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_large_sparse_array_has_the_versions_of_a_sequential_listing(url, options, monkeypatch, zarr_format):
+    array = zarr.create_array(
+        url, shape=(100, 50), chunks=(1, 1), dtype="i1", zarr_format=zarr_format, storage_options=options
+    )
+    array[::9, 7] = 1
+    call_service, start_keys = s3fs.S3FileSystem._call_s3, set()
+
+    async def call_with_small_pages(file_system, method, **request):
+        if method == "list_objects_v2":
+            start_keys.add(request.get("StartAfter"))
+            request["MaxKeys"] = 2
+        return await call_service(file_system, method, **request)
+
+    monkeypatch.setattr(s3fs.S3FileSystem, "_call_s3", call_with_small_pages)
+    versions = make_source(array).snapshot.versions
+    assert len(start_keys) == 7 and versions.shape[1] > 12
+    monkeypatch.setattr(snapshots, "MIN_SPLIT_FILE_COUNT", 5001)
+    np.testing.assert_array_equal(versions, make_source(array).snapshot.versions)

@@ -35,6 +35,8 @@ def test_later_client_reads_a_published_result_with_its_own_credentials(cluster,
     assert len({key.rpartition("/")[0] for key in list_objects()}) == 1
     with ro.connect(cluster.address, scratch=url, scratch_options=options) as client:
         np.testing.assert_array_equal(client.get_published("sums")[::3], VALUES.cumsum(axis=0)[::3])
+        reader = ro.connect(cluster.address, read_only=True, scratch=url, scratch_options=options)
+        np.testing.assert_array_equal(reader.get_published("sums")[5], VALUES.cumsum(axis=0)[5])
         client.unpublish("sums")
     assert list_objects() == []
 

@@ -12,6 +12,7 @@ from numpy.lib.mixins import NDArrayOperatorsMixin
 from numpy.typing import DTypeLike, NDArray
 
 import reorder
+from reorder.array.core.bypassing_reads import gather_bypassing
 from reorder.array.core.dispatch import IMPLEMENTATIONS, compute_dask_operands
 from reorder.array.core.masked_operands import (
     MASK_PRESERVING_FUNCTIONS,
@@ -283,6 +284,8 @@ class Array(NDArrayOperatorsMixin):
     def compute(self) -> NDArray[Any]:
         """Gather the array into a new NumPy array. This is a sync point."""
         with self.session.get_lock():
+            if (results := gather_bypassing(self.session, [self])) is not None:
+                return results[0]
             return gather_expression(self.session, self.get_expression(), self.tiles)
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
+from reorder.array.core.bypassing_reads import record_selection
 from reorder.array.core.chunking import normalize_chunks
 from reorder.array.core.dispatch import implements
 from reorder.array.core.lazy_results import add_or_defer_stage
@@ -79,6 +80,7 @@ def copy_array(a: Array, order: str = "K", subok: bool = False) -> Array:
     """Return a copy, which shares the blocks of a until either is written."""
     with a.session.begin_launch("copy") as launch:
         result = copy_expression(launch, a.get_expression(), a.tiles)
+        record_selection(launch, a, lambda expression: expression)
     return apply_order(result, order)
 
 

@@ -50,6 +50,9 @@ MAX_CELL_EXCESS = 4
 MAX_LANE_EXCESS = 8
 """The same for a cell with a scan, which no shorter cell makes smaller."""
 
+MAX_CHAIN_EXCESS = 8
+"""Of the whole limit of a task, for a chain of functions in which each line needs one more tile."""
+
 MAX_CELLS_PER_LANE = 128
 
 MAX_AMPLIFICATION = 2.0
@@ -80,8 +83,11 @@ def _count_kernels(expression: Expression) -> _KernelCount:
     return _KernelCount(len(kernels), is_repeated, max_depth, any(map(is_recomputed, kernels)), graphs)
 
 
-def fold_kernels(cluster: ClusterShape, expression: Expression) -> Graph | None:
-    """Return expression as a Graph if its tree has grown large, and if a cell of the Graph fits in a task."""
+def fold_kernels(cluster: ClusterShape, expression: Expression) -> Expression | None:
+    """Return expression as a Graph if its tree has grown large, and if a cell of the Graph fits in a task.
+
+    A scan that would get short cells stays outside, with the Graph as its operand.
+    """
     count = _count_kernels(expression)
     max_count = MAX_TREE_FUNCTIONS if count.has_function else MAX_TREE_KERNELS
     is_large = count.depth > MAX_KERNEL_DEPTH or (count.is_repeated and count.occurrence_count > max_count)
@@ -98,6 +104,10 @@ def fold_kernels(cluster: ClusterShape, expression: Expression) -> Graph | None:
         cells = _plan_cells(graph, get_state_limit(cluster))
         if cells and _needs_whole_lanes(graph, cells):
             cells = _plan_cells(graph, get_state_limit(cluster), includes_lanes=True)
+        is_only_kernel = type(expression) is Scan and folding is KernelFolding.OUTERMOST
+        if cells and is_only_kernel and _has_short_cells(graph, cells):
+            values, *carries = expression.get_children()  # Above the Graph, the scan keeps its carries.
+            return expression.replace_children((fold_expression(values), *carries))
         if cells:
             return replace(graph, cells=cells)
     return None
@@ -149,10 +159,12 @@ def _needs_whole_lanes(graph: Graph, cells: Grid) -> bool:
     Each nested Graph multiplies the work. Above one, short cells let admission see that and refuse the
     launch, which would otherwise run for minutes. See journal/bugs/slow-nested-scans.md.
     """
+    return _has_short_cells(graph, cells) and not any(_count_kernels(item).graphs for item in graph.operands)
+
+
+def _has_short_cells(graph: Graph, cells: Grid) -> bool:
     axes = {step.rule.axis for step in graph.steps if type(step) is Scan and step.shape == graph.shape}
-    return any(len(get_bounds(cells[axis])) > MAX_CELLS_PER_LANE for axis in axes) and not any(
-        _count_kernels(operand).graphs for operand in graph.operands
-    )
+    return any(len(get_bounds(cells[axis])) > MAX_CELLS_PER_LANE for axis in axes)
 
 
 def _has_scan(graph: Graph) -> bool:
@@ -173,7 +185,7 @@ def _measure_region(graph: Graph, region: Region, includes_lanes: bool = False) 
 
 
 def _can_keep_cells(graph: Graph, max_bytes: int) -> bool:
-    """Return whether graph has a user's function, and its largest cell fits without repeating work.
+    """Return whether graph has a user's function, and no other form is better than its largest cell.
 
     The centered cell of _measure_cell can straddle tiles of that function, which graph.cells do not.
     """
@@ -181,6 +193,9 @@ def _can_keep_cells(graph: Graph, max_bytes: int) -> bool:
         return False
     spans = [max(pairwise(get_bounds(chunks)), key=lambda span: span[1] - span[0]) for chunks in graph.cells]
     cost = _measure_region(graph, tuple(spans))
+    cell_bytes = prod(get_region_shape(tuple(spans))) * graph.dtype.itemsize
+    if cost.nbytes <= min(len(graph.steps) * cell_bytes, MAX_CHAIN_EXCESS * max_bytes):
+        return True  # Nested graphs would hold a tile for each step too, and multiply the work.
     return cost.nbytes <= max_bytes and cost.work <= len(graph.steps)
 
 

@@ -30,6 +30,8 @@ from reorder.primitives.layout import count_leaf_elements
 from reorder.primitives.remote import has_missing_source
 from reorder.primitives.shared_reads import MAX_READ_AMPLIFICATION
 from reorder.protocol.grid import Grid
+from reorder.protocol.identifiers import VersionSerial
+from reorder.protocol.version import Placement, Version, encode_dtype
 
 MAX_STORED_DEPTH = 8
 """Of an expression without a file."""
@@ -55,6 +57,9 @@ MIN_OUTER_PRODUCT_ELEMENTS = 1 << 22
 
 RESULT_FRACTION = 0.5
 """Of the free storage. A larger result would leave too little for the results that follow it."""
+
+UNCHECKED_FRACTION = 1 / 8
+"""Of the free storage. The blocks of a smaller result are assumed to fit on their nodes."""
 
 MAX_SMALL_RESULT_BYTES = 1 << 12
 """A result of this size is no larger than the description of an expression."""
@@ -82,6 +87,16 @@ class MaterializationPolicy:
             or session.queue.is_predicting
             or session.admission.reclaim_storage(nbytes)
         )
+
+    def can_store_blocks(self, expression: Expression, blocks: Grid, placement: Placement) -> bool:
+        """Like can_store for a copy of expression, but each node must also have space for its blocks."""
+        session, nbytes = self._session, get_nbytes(expression)
+        if not self.can_store(nbytes):
+            return False
+        if session.queue.is_predicting or nbytes <= UNCHECKED_FRACTION * session.get_free_bytes():
+            return True
+        result = Version(VersionSerial(0), encode_dtype(expression.dtype), blocks, placement)
+        return session.admission.reclaim_node_storage(result, set(get_versions(expression)))
 
     def can_store_with_temporary(self, nbytes: int) -> bool:
         """Like can_store, for a result of nbytes and a temporary of the same size, which has no backup."""

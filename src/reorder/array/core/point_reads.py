@@ -27,8 +27,9 @@ from reorder.primitives.expressions import (
     iterate_nodes,
 )
 from reorder.primitives.recomputation import is_recomputed
+from reorder.primitives.regions import find_cell_indices
 from reorder.primitives.tiling import get_tile_elements
-from reorder.protocol.grid import Grid, encode_chunks, get_bounds, get_chunk_counts
+from reorder.protocol.grid import Grid, encode_chunks, get_chunk_counts
 
 
 class PackedPoints(NamedTuple):
@@ -39,14 +40,6 @@ class PackedPoints(NamedTuple):
     """Each tile reads one chunk."""
     ranks: NDArray[np.int64]
     """For each selected point, its index in expression."""
-
-
-def find_cell_indices(cells: Grid, points: NDArray[np.int64]) -> Any:
-    positions = [
-        np.searchsorted(get_bounds(chunks), row, "right") - 1
-        for chunks, row in zip(cells, points, strict=True)
-    ]
-    return np.ravel_multi_index(positions, get_chunk_counts(cells))
 
 
 def find_distinct_columns(keys: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:

@@ -42,6 +42,15 @@ def check_gather_size(session: Session, shape: Shape, dtype: np.dtype[Any]) -> N
         )
 
 
+def can_evaluate_on_driver(expression: Expression) -> bool:
+    """Return whether stored blocks are all that a read of expression needs."""
+    return not (
+        expression.dtype.hasobject
+        or has_source(expression)
+        or any(map(is_formula, iterate_nodes(expression)))
+    )
+
+
 def gather_expression(session: Session, expression: Expression, tiles: Grid) -> NDArray[Any]:
     """Return the value of expression as a new NumPy array, subject to the gather limit."""
     check_gather_size(session, expression.shape, expression.dtype)
@@ -49,9 +58,7 @@ def gather_expression(session: Session, expression: Expression, tiles: Grid) -> 
         session.commit()
         values: NDArray[Any] = copy_object_array(np.asarray(evaluate_on_driver(expression)))
         return values
-    if 0 in expression.shape or not (
-        has_source(expression) or any(is_formula(node) for node in iterate_nodes(expression))
-    ):
+    if 0 in expression.shape or can_evaluate_on_driver(expression):
         return session.read(expression, tiles)
     if has_source(expression):
         tiles = choose_read_tiles(expression, tiles)

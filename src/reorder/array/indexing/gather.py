@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import add_blockwise, choose_loop_tiles, make_operands
+from reorder.array.core.bypassing_reads import record_selection
 from reorder.array.core.lazy_results import (
     count_output_bytes,
     defer_kernel,
@@ -25,12 +26,7 @@ from reorder.array.core.lowering import (
     pack_cached,
 )
 from reorder.array.core.materialization import MaterializationPolicy
-from reorder.array.core.point_reads import (
-    find_cell_indices,
-    find_distinct_columns,
-    pack_points,
-    store_sparse_points,
-)
+from reorder.array.core.point_reads import find_distinct_columns, pack_points, store_sparse_points
 from reorder.array.core.redistribution import get_policy
 from reorder.array.core.views import (
     Shape,
@@ -54,7 +50,7 @@ from reorder.primitives.expressions import (
 from reorder.primitives.layout import find_layout
 from reorder.primitives.planning import get_output_blocks, plan_tile_loop
 from reorder.primitives.recomputation import is_recomputed
-from reorder.primitives.regions import Key
+from reorder.primitives.regions import Key, find_cell_indices
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
 from reorder.primitives.tiling import count_tiles, fit_tiles, get_tile_elements, merge_runs
 from reorder.protocol.grid import Grid, encode_chunks, get_bounds, get_chunk_counts, get_grid_shape
@@ -275,19 +271,29 @@ def _gather_host_indices(array: Array, indices: HostIndices, point_shape: Shape,
     if spans is not None and _is_scattered(array, indices):
         spans = None
     shape, order, tiles = _plan_result(array.tiles, tuple(indices), spans, point_shape, result_axis)
-    with array.session.begin_launch("getitem") as launch:
-        if spans is None:
-            points = np.stack([np.broadcast_to(index, point_shape).ravel() for index in indices.values()])
-            expression = _select_points(launch, array, list(indices), points)
-        else:
-            expression = array.get_expression()
+
+    def select_elements(expression: Expression, launch: Launch | None = None) -> Expression:
+        """With launch, this may add stages that move fewer bytes."""
+        if spans is not None:
             for axis, index in indices.items():
                 expression = take_expression(expression, axis, index)
-        expression = transpose_expression(reshape_expression(expression, shape), order)
-        is_stored = get_policy(launch).should_store_selection(expression, array.get_expression())
-        return make_array(
-            launch, expression, tiles, is_stored or (spans is None and not has_source(array.get_expression()))
+        else:
+            points = np.stack([np.broadcast_to(index, point_shape).ravel() for index in indices.values()])
+            if launch is None:
+                expression = gather_expression_points(expression, tuple(indices), points)
+            else:
+                expression = _select_points(launch, array, list(indices), points)
+        return transpose_expression(reshape_expression(expression, shape), order)
+
+    with array.session.begin_launch("getitem") as launch:
+        source = array.get_expression()
+        expression = select_elements(source, launch)
+        is_stored = get_policy(launch).should_store_selection(expression, source)
+        result = make_array(
+            launch, expression, tiles, is_stored or (spans is None and not has_source(source))
         )
+        record_selection(launch, array, select_elements)
+        return result
 
 
 def _is_scattered(array: Array, indices: HostIndices) -> bool:

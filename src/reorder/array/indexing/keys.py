@@ -105,6 +105,18 @@ def parse_key(key: Any, shape: Shape) -> ParsedKey:
     return ParsedKey(view, indices, advanced[0][1] if is_adjacent else 0, False)
 
 
+def expand_masks(parsed: ParsedKey) -> tuple[dict[int, Input], int, dict[int, int]]:
+    """Return the arguments of gather_points, with each mask replaced by the indices of its true elements."""
+    indices: dict[int, Input] = {}
+    for axis, index in parsed.indices.items():
+        if index.dtype.kind == "b":
+            indices.update(enumerate(np.asarray(index).nonzero(), axis))
+        else:
+            indices[axis] = index
+    names = {axis: row.index(1) if 1 in (row := parsed.view.steps[axis]) else axis for axis in indices}
+    return indices, parsed.result_axis, names
+
+
 def _check_mask_shape(mask_shape: Shape, shape: Shape, first_axis: int) -> None:
     for axis, length in enumerate(mask_shape, first_axis):
         if length not in (shape[axis], 0):

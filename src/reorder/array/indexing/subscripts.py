@@ -18,7 +18,7 @@ from reorder.array.core.writing import (
 )
 from reorder.array.elementwise.functions import check_cast, convert_mask, store_output
 from reorder.array.indexing.gather import gather_points
-from reorder.array.indexing.keys import ParsedKey, parse_key
+from reorder.array.indexing.keys import ParsedKey, expand_masks, parse_key
 from reorder.array.indexing.masks import assign_masked, is_uniform_value, select_masked
 from reorder.array.indexing.scatter import scatter_points
 
@@ -35,18 +35,6 @@ def _find_only_mask(view: Array, parsed: ParsedKey) -> tuple[int, Input] | None:
 def _is_large_mask(view: Array, mask: Input) -> bool:
     """A smaller mask is converted to integer indices in the driver."""
     return mask.size > min(MAX_SMALL_MASK_ELEMENTS, view.session.cluster_shape.max_block_elements)
-
-
-def _expand_masks(parsed: ParsedKey) -> tuple[dict[int, Input], int, dict[int, int]]:
-    """Return the arguments of gather_points, with each mask replaced by the indices of its true elements."""
-    indices: dict[int, Input] = {}
-    for axis, index in parsed.indices.items():
-        if index.dtype.kind == "b":
-            indices.update(enumerate(np.asarray(index).nonzero(), axis))
-        else:
-            indices[axis] = index
-    names = {axis: row.index(1) if 1 in (row := parsed.view.steps[axis]) else axis for axis in indices}
-    return indices, parsed.result_axis, names
 
 
 def _is_integer_scalar(index: Any) -> bool:
@@ -70,7 +58,7 @@ def get_item(array: Array, key: Any) -> Array:
     with array.session.get_lock():
         if (found := _find_only_mask(view, parsed)) and _is_large_mask(view, found[1]):
             return select_masked(view, *found)
-        return gather_points(view, *_expand_masks(parsed))
+        return gather_points(view, *expand_masks(parsed))
 
 
 @implements("Array.get_row")
@@ -110,7 +98,7 @@ def _assign_elements(view: Array, parsed: ParsedKey, source: Input) -> None:
     ):
         assign_masked(view, *found, source)
     else:
-        scatter_points(view, *_expand_masks(parsed), source)
+        scatter_points(view, *expand_masks(parsed), source)
 
 
 def _assign_on_driver(array: Array, key: Any, value: Any) -> None:

@@ -31,11 +31,10 @@ def rechunk(
         expression, policy = array.get_expression(), get_policy(launch)
         if tiles != array.tiles and not array.dtype.hasobject and not _is_expanded(array):
             # If a copy does not fit, tasks read the new tiles from the old blocks.
-            if not has_source(expression) and policy.can_store(array.nbytes):
+            loop, blocks = plan_blocks(launch, expression, tiles)
+            if not has_source(expression) and policy.can_store_blocks(expression, blocks, loop.placement):
                 return create_array(launch, redistribute(launch, expression, tiles), tiles)
-            if has_source(expression) and policy.is_amplified(
-                expression, plan_blocks(launch, expression, tiles)[1]
-            ):
+            if policy.is_amplified(expression, blocks):
                 if policy.can_keep(expression):
                     return evaluate_array(launch, expression, tiles)
                 if (cached := cache_rechunk(launch, expression, tiles)) is not None:

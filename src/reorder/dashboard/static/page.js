@@ -140,14 +140,14 @@ function renderWindow(summary) {
   const { rows } = summary.window;
   const note = summary.prediction_count ? `${formatNoun(summary.prediction_count, "later launch", "later launches")} predicted` : "";
   const describeOperation = (row) =>
-    row.launch_count > 1 ? `${row.operation}, ${formatCount(row.launch_count)} launches` : row.operation;
+    row.launch_count > 1 ? `${formatCount(row.launch_count)} × ${row.operation}` : row.operation;
   const describeRemaining = (row) =>
     row.remaining_seconds != null
       ? createElement("b", row.remaining_seconds < 1 ? "under 1 s" : formatSeconds(Math.round(row.remaining_seconds)).replace(".0", ""))
       : createElement(row.state === "replaying" ? "span.warning" : "span.muted", row.state);
   const table = renderTable(rows.map((row, index) => ({ ...row, is_active: !index })), [
     ["Line", "auto", (row) => renderSource(row)],
-    ["Operation", "12%", (row) => createElement("span.muted", { title: describeOperation(row) }, describeOperation(row))],
+    ["Operation", "14%", (row) => createElement("span.muted", { title: describeOperation(row) }, describeOperation(row))],
     ["Progress", "20%", (row) => renderBar(row.finished / row.total, row.state === "replaying" ? "warning" : "accent")],
     ["", "180px", (row) => `${formatCount(row.finished)} / ${formatCount(row.total)} ${row.unit}`, true],
     ["Running for", "104px", (row) => row.seconds != null && formatSeconds(row.seconds), true],

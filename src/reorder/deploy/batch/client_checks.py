@@ -2,6 +2,7 @@
 
 import os
 import sys
+import threading
 import time
 from math import inf
 
@@ -11,6 +12,7 @@ from reorder.deploy.slurm import have_coordinators_exited
 from reorder.driver.channel import Channel
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.entry import EntryState
+from reorder.driver.frontend.atomic import call_with_lock
 from reorder.driver.frontend.session import Session
 from reorder.driver.frontend.waiting import Waiter
 from reorder.errors import SHUTDOWN_MESSAGE, ClusterError
@@ -80,10 +82,29 @@ class JobMonitor:
         """The maximum of _measure_oldest_launch. A replay counts the finished tasks from 0 again."""
         self._generations: list[set[str]] = []
         """Disjoint sets of the members' job ids, since the last progress."""
+        self._is_closed = threading.Event()
         # Coordinators with data directories can be started again.
         self._is_exit_final = bool(_list_job_ids(channel.view)) and not (
             get_status(connection, channel.settings.recovery_timeout).has_data_directory
         )
+
+    def start_thread(self, session: Session) -> None:
+        """Also check the jobs while a `deferred(wait=False)` block runs, for which no call need wait."""
+
+        def check_pending_block() -> None:
+            if session.is_usable and self._channel.failure is None:
+                self.check_jobs()
+
+        def poll_jobs() -> None:
+            while not self._is_closed.wait(POLL_SECONDS):
+                if session.queue.has_pending_block:  # A holder of the lock checks while it waits.
+                    call_with_lock(session.lock, 0, check_pending_block)
+
+        if _list_job_ids(self._channel.view) or read_job_table(self._address):
+            threading.Thread(target=poll_jobs, name="reorder-job-monitor", daemon=True).start()
+
+    def stop_thread(self) -> None:
+        self._is_closed.set()
 
     def check_jobs(self) -> None:
         channel, view = self._channel, self._channel.view

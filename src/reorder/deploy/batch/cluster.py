@@ -264,8 +264,7 @@ class BatchCluster:
         """Cancel every job and stop the coordinators. Only what a checkpoint holds remains."""
         if os.getpid() != self._controller.owner_pid:
             return
-        if self._standby_writer is not None:
-            self._standby_writer.close()
+        checkpoint_failure = self._standby_writer.close() if self._standby_writer else None
         notify_shutdown(self._coordinators)
         with self._close_lock:
             self._controller.close()
@@ -277,6 +276,8 @@ class BatchCluster:
             if self._coordinators:
                 clear_default_scratch(self.connection)
         atexit.unregister(self.close)
+        if checkpoint_failure:
+            raise ClusterError(checkpoint_failure)
 
     def __fspath__(self) -> str:
         """Let connect take the cluster in place of its address."""

@@ -423,7 +423,9 @@ class JobController:
             self._drain_error, self._next_drain_time = str(error), time.time() + self._retry_seconds
             self._warn_once(f"Could not drain jobs {', '.join(job.job_id for job in jobs)}", f": {error}")
         elif self._table.select_jobs(Phase.QUEUED):  # The freed resources may let those start.
-            self._next_drain_time = time.time() + self._retry_seconds / 2
+            now, serving_jobs = time.time(), self._table.select_jobs(Phase.SERVING)
+            delays = [job.get_remaining_seconds(now) / 4 for job in serving_jobs]  # They need their margin.
+            self._next_drain_time = now + min([self._retry_seconds / 2, *delays])
 
     def _cancel_jobs(self, jobs: Sequence[Job]) -> None:
         if not jobs:

@@ -20,7 +20,8 @@ _SLURM_PHASES = {
     **dict.fromkeys(("PENDING", "CONFIGURING", "EXPEDITING", "RESV_DEL_HOLD"), Phase.QUEUED),
     **dict.fromkeys(("REQUEUED", "REQUEUE_FED", "REQUEUE_HOLD", "SPECIAL_EXIT"), Phase.QUEUED),
     **dict.fromkeys(("COMPLETING", "STAGE_OUT"), Phase.LEAVING),
-    **dict.fromkeys((*_SLURM_FAILURES, "CANCELLED", "COMPLETED", "REVOKED"), Phase.ENDED),
+    **dict.fromkeys((*_SLURM_FAILURES, "CANCELLED", "COMPLETED"), Phase.ENDED),
+    "REVOKED": Phase.QUEUED,  # Another cluster of the federation has the job.
 }
 _SBATCH_VARIABLES = {
     "SBATCH_ACCOUNT": "-A|--account",
@@ -54,7 +55,7 @@ _PBS_STATES = {
     "W": (Phase.QUEUED, "waiting"),
 }
 _PBS_DELETION_STATUSES = (128 + 15, 256 + 9, 256 + 15)
-"""Exit statuses after the signals of qdel."""
+"""Exit statuses after the signals of qdel. They decide if the comment does not say how the job ended."""
 
 
 class JobReport(NamedTuple):
@@ -160,7 +161,10 @@ class SlurmScheduler(Scheduler):
     job_cpu: int | None = None
     job_mem: str | None = None
     _cluster_options: tuple[str, ...] = ()
-    """Selects the Slurm cluster that sbatch has named, after a directive such as --clusters."""
+    """Selects the Slurm cluster that sbatch has named, after a directive such as --clusters.
+
+    Later jobs go there too, because an id means another job in another cluster.
+    """
 
     def parse_walltime(self, text: str) -> float | None:
         """A single number is minutes, and the fields after days start with hours."""
@@ -185,7 +189,7 @@ class SlurmScheduler(Scheduler):
         ]
 
     def submit_job(self, script: str) -> str:
-        output = get_output(run_command(["sbatch", "--parsable"], script))
+        output = get_output(run_command(["sbatch", "--parsable", *self._cluster_options], script))
         if not (matches := re.findall(r"^(\d+)(?:;(\S+))?$", output, re.MULTILINE)):
             raise ClusterError(f"sbatch printed no job id: {output!r}")
         job_id, cluster_name = matches[-1]
@@ -193,12 +197,21 @@ class SlurmScheduler(Scheduler):
         return str(job_id)
 
     def list_jobs(self, job_ids: Sequence[str]) -> dict[str, JobReport]:
+        reports = self._run_squeue(*self._cluster_options)
+        if revoked_ids := {key for key in job_ids if key in reports and reports[key].state == "REVOKED"}:
+            sibling_reports = self._run_squeue("--sibling")
+            reports |= {key: sibling_reports[key] for key in revoked_ids & sibling_reports.keys()}
+        return reports
+
+    def _run_squeue(self, *cluster_options: str) -> dict[str, JobReport]:
         # With --jobs, squeue fails if it has forgotten the only job.
         options = ["--me", "--all", "--states=all", "--noheader", "--format=%i|%T|%M|%l|%r"]
         reports = {}
-        for line in get_output(run_command(["squeue", *self._cluster_options, *options])).splitlines():
+        for line in get_output(run_command(["squeue", *cluster_options, *options])).splitlines():
             if line.count("|") >= 4:
                 job_id, state, elapsed, limit, reason = line.strip().split("|", 4)
+                if state == "REVOKED" and job_id in reports:
+                    continue
                 reports[job_id] = JobReport(
                     _SLURM_PHASES.get(state, Phase.STARTING),
                     state,
@@ -257,6 +270,15 @@ class PBSScheduler(Scheduler):
         if self._has_history and "not configured to maintain job history" in result.stderr:
             self._has_history = False
             return self.list_jobs(job_ids)
+        reports = self._parse_reports(result)
+        moved_keys = {key for key, report in reports.items() if report.state == "moved"}
+        if moved_ids := [job_id for job_id in job_ids if get_job_key(job_id) in moved_keys]:
+            # The history keeps that state for good. Only without -x does qstat ask the job's new server.
+            reports = {key: report for key, report in reports.items() if key not in moved_keys}
+            reports |= self._parse_reports(run_command(["qstat", "-f", *moved_ids]))
+        return reports
+
+    def _parse_reports(self, result: subprocess.CompletedProcess[str]) -> dict[str, JobReport]:
         reports = {}
         # A tab starts the continuation of a long value.
         for text in re.split(r"^Job Id: *", _get_pbs_output(result).replace("\n\t", ""), flags=re.M)[1:]:
@@ -270,7 +292,9 @@ class PBSScheduler(Scheduler):
     def _make_report(self, attributes: dict[str, str]) -> JobReport:
         state, comment = attributes.get("job_state", ""), attributes.get("comment", "")
         exit_status = int(attributes.get("Exit_status", 0))
-        is_deleted = exit_status in _PBS_DELETION_STATUSES
+        is_deleted = " and terminated" in comment or (
+            exit_status in _PBS_DELETION_STATUSES and not re.search(" and (failed|exceeded)", comment)
+        )
         is_preempted = "terminated by Scheduler@" in comment
         return JobReport(
             *_PBS_STATES.get(state, (Phase.QUEUED, state)),

@@ -98,6 +98,8 @@ class CachedVersions:
             self._results.pop(result, None)
             self._results[result] = None
             self._unlisted.discard(result)
+        for result in plan.fills if plan else ():
+            result.consumer = None  # In a replay. Its former consumer must not free it while entry runs.
         for result in plan.consumed if plan else ():
             result.consumer = plan
         return True

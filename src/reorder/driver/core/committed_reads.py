@@ -42,5 +42,5 @@ class CommittedReads:
                 request.finish(DataLostError(describe_lost_key(reader.lost_block)))
             else:
                 if reader.request is None and dispatcher.can_dispatch:
-                    reader.send_pulls(request, dispatcher)
+                    reader.send_pulls(request, dispatcher.view)
                 return

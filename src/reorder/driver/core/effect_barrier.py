@@ -22,9 +22,20 @@ class EffectBarrier:
         self._is_replayed = self._awaits_replay = False
         self._has_stopped_previous_driver = False
         self._sequence = 0
+        self._effect_position = 0
+        """Of the admitted launch with side effects, until it has committed or is squashed. Otherwise 0."""
+
+    def is_paused(self, entry: Entry) -> bool:
+        """Return whether entry waits for an epoch that the leader has planned."""
+        return self._link.are_effects_paused and self._has_new_effects(entry)
+
+    def _has_new_effects(self, entry: Entry) -> bool:
+        return entry.side_effects and entry.position > self._effect_position
 
     def admit_entry(self, entry: Entry, dispatcher: Dispatcher) -> bool:
         """Return whether entry, which runs alone, may be dispatched now."""
+        if self.is_paused(entry):
+            return False
         if not self._has_stopped_previous_driver or (entry is self._entry and not self._awaits_replay):
             self._has_stopped_previous_driver, self._is_writer = True, not entry.side_effects
             self._open_barrier()
@@ -33,7 +44,17 @@ class EffectBarrier:
             return False
         self._entry, self._is_writer = entry, not entry.side_effects
         self._is_replayed, self._awaits_replay = self._awaits_replay, False
+        if self._has_new_effects(entry):
+            self._set_effect_position(entry.position)
         return True
+
+    def _set_effect_position(self, position: int) -> None:
+        self._effect_position = position
+        self._link.set_uncommitted_effects(bool(position))
+
+    def handle_commit(self, position: int) -> None:
+        if 0 < self._effect_position <= position:
+            self._set_effect_position(0)
 
     def _open_barrier(self) -> None:
         self.is_pending, self._sequence, self._entry, self._awaits_replay = True, 0, None, False
@@ -41,6 +62,8 @@ class EffectBarrier:
     def handle_squash(self, entry: Entry) -> None:
         if entry is self._entry:
             self._open_barrier()
+        if 0 < entry.position <= self._effect_position:  # Every younger entry is squashed too.
+            self._set_effect_position(0)
 
     def handle_epoch(self) -> None:
         self._sequence, self._awaits_replay = 0, self._entry is not None

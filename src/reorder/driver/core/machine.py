@@ -4,7 +4,7 @@ Only the driver's I/O thread calls it. The user's thread reaches it through driv
 """
 
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from itertools import chain
 
 from reorder.driver.core.cached_versions import CachedVersions
@@ -99,7 +99,7 @@ class DriverCore:
         self.retired_load = Load()
         """end_load of the youngest retired entry."""
         self.failure: Failure | None = None
-        """While set, submitted entries and requests are dropped: they are younger than the failure."""
+        """While set, submitted entries and the requests that it affects are dropped."""
         self.fatal_error: ClusterError | None = None
         self._network = network
         self._bulk = bulk
@@ -158,11 +158,13 @@ class DriverCore:
             # A rollback to the last cut also undoes older drops, which the front end has to learn.
             self.failure.entry = None
 
-    def cancel_launches(self, cause: ClusterError | None = None) -> None:
-        """Squash from the oldest launch that has not yet completed for the first time, if there is one."""
+    def cancel_launches(self, cause: ClusterError | None, launch_indices: Container[int]) -> None:
+        """Squash from the oldest of launch_indices that has not yet completed once, if there is one."""
         self._advance_pipeline()
-        entries = self.window.get_entries()
-        oldest = next((entry for entry in entries if entry.origin and entry.retired_digest is None), None)
+        entries = (item for item in self.window.get_entries() if item.retired_digest is None)
+        oldest = next(
+            (item for item in entries if item.origin and item.origin.launch_index in launch_indices), None
+        )
         if oldest is not None and self.failure is None:
             self.window.undo_chain_of(oldest)
             oldest.abort_cause = cause or LaunchCancelledError("cancelled")
@@ -176,9 +178,9 @@ class DriverCore:
     def add_request(self, request: SyncRequest) -> None:
         includes_drops = request.level in LEVELS_WITH_DROPS
         request.position = self._last_position if includes_drops else self._last_launch_position
-        if self.failure is None:
+        if self.failure is None or not request.is_affected_by(self.failure):
             self.window.undo_open_chain()
-            self._requests.requests.append(request)
+            self._requests.add_request(request)
 
     def cancel_request(self, request: SyncRequest) -> None:
         """Nothing waits for request any more."""
@@ -301,7 +303,8 @@ class DriverCore:
         if not self.is_attached:
             recovery.handle_tick(now, self.link.last_contact_time)
             return
-        self.link.has_uncommitted_work = bool(window.get_oldest_entry() or self.committer.get_oldest_entry())
+        oldest = self.committer.get_oldest_entry() or window.get_oldest_entry()
+        self.link.has_uncommitted_work = oldest is not None and not self.effect_barrier.is_paused(oldest)
         self.link.pins_level = self._has_recomputed_value()
         self.link.set_metrics(window.measure_progress(now))
         reader = self._requests.reader
@@ -452,6 +455,7 @@ class DriverCore:
             return
         self.recovery.handle_progress()
         self.observations.handle_commit(entries[-1].position)
+        self.effect_barrier.handle_commit(entries[-1].position)
         for entry in entries:
             self.statistics["launches_committed"] += entry.load.launches
             self.statistics["tasks_committed"] += entry.load.tasks
@@ -607,7 +611,7 @@ class DriverCore:
         self._fail(Failure(oldest or previous, error, dict(self.tables.retired)), entries)
 
     def _fail(self, failure: Failure, retired_entries: list[Entry]) -> None:
-        self._requests.discard_requests()
+        self._requests.discard_requests(failure)
         self.recovery.handle_rollback()
         self.on_event(failure)
         self.failure = failure

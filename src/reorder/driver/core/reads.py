@@ -1,6 +1,6 @@
 """Pulls blocks of the retired state into the driver."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
@@ -8,10 +8,11 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from reorder.driver.core.dispatch import Dispatcher
 from reorder.driver.core.requests import SyncLevel, SyncRequest
+from reorder.driver.entry import Failure
+from reorder.driver.launch import Value
 from reorder.primitives.execution import PartReader
-from reorder.primitives.expressions import Reads
+from reorder.primitives.expressions import Expression, Reads
 from reorder.primitives.stage import group_reads
 from reorder.protocol.bulk import BulkNetwork, BulkRead, LeasedRegion, RetrySources
 from reorder.protocol.cluster import Member, View
@@ -67,6 +68,21 @@ class ReadRequest(SyncRequest):
         self._parts[key] = self.missing_parts[key] = (region, np.empty_like(values))
 
 
+class BypassingRead(ReadRequest):
+    """Asks only for the launches up to the last one that has changed a register of expressions."""
+
+    def __init__(self, reads: Reads, expressions: Mapping[str, Expression]) -> None:
+        """expressions has the current expression of each register that is read, by key."""
+        super().__init__(reads)
+        self.expressions = expressions
+
+    def matches_table(self, table: Mapping[str, Value]) -> bool:
+        return all(key in table and table[key].expression is item for key, item in self.expressions.items())
+
+    def is_affected_by(self, failure: Failure) -> bool:
+        return not self.matches_table(failure.table)
+
+
 class _PartTransfer:
     pull: Pull
 
@@ -104,11 +120,11 @@ class BlockReader:
         self.request: ReadRequest | None = None
         self.lost_block: BlockKey | None = None
 
-    def send_pulls(self, request: ReadRequest, dispatcher: Dispatcher) -> None:
+    def send_pulls(self, request: ReadRequest, view: View) -> None:
         self.cancel_pulls()
         self.request = request
         for key in request.missing_parts:
-            transfer = _PartTransfer(request, key, dispatcher.view)
+            transfer = _PartTransfer(request, key, view)
             self._send_pull(transfer, transfer.primary)
 
     def handle_answer(self, answer: InlinePart | Lease | Missing) -> None:

@@ -84,6 +84,8 @@ class Refiller:
         self._has_run = False
         """In this epoch, and since the last error that the program has received."""
         self._is_cancelled = self.needs_epoch = False
+        self.timeout_note = ""
+        """For a DataLostError, if a read of the last refill has timed out."""
 
     def add_checkpoint(self, url: str, copies: list[tuple[Expression, Expression]]) -> None:
         """Each of copies is a committed expression, and the source of the checkpoint that has its values."""
@@ -138,7 +140,7 @@ class Refiller:
         self._has_run, self.needs_epoch = is_due and dispatcher.can_dispatch, False
         self._pending, self._sequence, self._is_cancelled = {}, NO_SEQUENCE, False
         if self._has_run:
-            committed_ids = view.catalog.versions
+            committed_ids, self.timeout_note = view.catalog.versions, ""
             self._pending = {
                 key: list(items) for key, items in self._sources.items() if key.id in committed_ids
             }
@@ -168,6 +170,15 @@ class Refiller:
 
     def _discard_source(self, version: Version, fault: TaskFault) -> None:
         source = self._pending[version].pop(0)
+        if fault.kind == FaultKind.DATA_LOST:
+            self.timeout_note = (
+                f"The refill from {source.url or 'a source'} timed out: {fault.detail.decode()}. "
+                "The next use of the array tries again."
+            )
+            if source.url:  # Each array would repeat the timeout.
+                self.timeout_note += f" ro.restore({source.url!r}) reads the checkpoint without a timeout."
+                for sources in self._pending.values():
+                    sources[:] = [item for item in sources if item.url != source.url]
         if fault.kind == FaultKind.EXCEPTION:
             reason = repr(decode_exception(fault.detail)[0])
         else:

@@ -2,12 +2,13 @@
 
 from reorder.driver.core.commit import Committer
 from reorder.driver.core.observation import ObservationTracker
-from reorder.driver.core.reads import BlockReader, ReadRequest
+from reorder.driver.core.reads import BlockReader, BypassingRead, ReadRequest
 from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.driver.core.tables import RenameTables
 from reorder.driver.core.window import Window
-from reorder.driver.entry import Entry
+from reorder.driver.entry import Entry, Failure
 from reorder.errors import DiscardedArrayError
+from reorder.protocol.identifiers import LaunchPosition
 
 _DISK_LEVELS = (SyncLevel.SNAPSHOT, SyncLevel.DURABLE)
 
@@ -32,14 +33,35 @@ class RequestQueue:
         self.reader = reader
         self.requests: list[SyncRequest] = []
 
+    def add_request(self, request: SyncRequest) -> None:
+        if isinstance(request, BypassingRead):
+            request.position = min(request.position, self._find_last_write(request))
+        self.requests.append(request)
+
+    def _find_last_write(self, request: BypassingRead) -> LaunchPosition:
+        """Return a position from which on every register of request has the expression that it reads."""
+        position, entries = request.position, self._window.get_entries()
+        if request.matches_table(self._tables.committed):
+            position = LaunchPosition(0)
+        elif entries:
+            position = LaunchPosition(entries[0].position - max(1, entries[0].load.launches))
+        for key, expression in request.expressions.items():
+            value = self._tables.retired.get(key)
+            for entry in entries:
+                # A change of the recorded views writes the register too, but keeps its expression.
+                if value is None or value.expression is not expression:
+                    position = max(position, entry.position)
+                value = entry.writes.get(key, value)
+        return position
+
     def remove_request(self, request: SyncRequest) -> None:
         if request in self.requests:
             self.requests.remove(request)
         if self.reader.request is request:
             self.reader.cancel_pulls()
 
-    def discard_requests(self) -> None:
-        self.requests = []
+    def discard_requests(self, failure: Failure) -> None:
+        self.requests = [request for request in self.requests if not request.is_affected_by(failure)]
         self.reader.cancel_pulls()
 
     def _has_retired(self, request: SyncRequest) -> bool:
@@ -95,7 +117,7 @@ class RequestQueue:
         elif not request.missing_parts:
             request.finish()
         elif self.reader.request is None and dispatcher.can_dispatch:
-            self.reader.send_pulls(request, dispatcher)
+            self.reader.send_pulls(request, dispatcher.view)
 
     def fail_reads(self, error: Exception) -> None:
         self.reader.cancel_pulls()

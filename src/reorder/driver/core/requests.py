@@ -1,7 +1,10 @@
 """What the user's thread waits for."""
 
+import sys
+from collections.abc import Callable
 from enum import Enum, auto
 
+from reorder.driver.entry import Failure
 from reorder.protocol.identifiers import LaunchPosition
 
 
@@ -25,7 +28,7 @@ LEVELS_WITH_DROPS = (SyncLevel.COMMIT_HINT, SyncLevel.COMMITTED, SyncLevel.SNAPS
 
 
 class SyncRequest:
-    """Asks that all entries submitted before it reach level. After a failure it is never done."""
+    """Asks that all entries submitted before it reach level, unless a failure affects it."""
 
     def __init__(self, level: SyncLevel) -> None:
         self.level = level
@@ -36,3 +39,28 @@ class SyncRequest:
 
     def finish(self, error: Exception | None = None) -> None:
         self.error, self.is_done = error, True
+
+    def is_affected_by(self, failure: Failure) -> bool:
+        """If not, the request is still served, and its wait leaves failure pending."""
+        return True
+
+
+class BlockRequest(SyncRequest):
+    """Asks for the launches of a `deferred(wait=False)` block. The block submits it on exit."""
+
+    def __init__(self, first_index: int, is_in_body: Callable[[], bool]) -> None:
+        super().__init__(SyncLevel.OBSERVABLE)
+        self.launch_indices = range(first_index, sys.maxsize)
+        self.is_in_body = is_in_body
+        """Whether the calling thread is inside the block."""
+        self.rollback_error: BaseException | None = None
+        """The error that has rolled back a launch up to the end of the block."""
+
+    @property
+    def is_pending(self) -> bool:
+        """Whether a launch is unfinished, or its error has not been raised yet."""
+        return not self.is_done and self.rollback_error is None
+
+    def is_affected_by(self, failure: Failure) -> bool:
+        origin = failure.entry.origin if failure.entry else None
+        return origin is not None and origin.launch_index < self.launch_indices.stop

@@ -307,7 +307,10 @@ class Window:
             self._statistics.update(tree.statistics)
             tree.statistics.clear()
         if (fault := tree.launches.fault) is not None and fault is not self.fault:
-            self._halt_after(fault)
+            if self.fault is not None and self.fault.key == fault.key and not fault.is_abridged:
+                self.fault = fault  # The Squash for this key has been sent.
+            else:
+                self._halt_after(fault)
         watermark = (
             tree.launches.value if self.fault is None else min(tree.launches.value, self.fault.key[0] - 1)
         )
@@ -359,6 +362,7 @@ class Window:
         """Return the fault if it is in the oldest entry and no earlier task of that entry can still fail."""
         if (
             self.fault is None
+            or self.fault.is_abridged
             or self.complete
             or not self.running
             or self.running[0].sequence != self.fault.key[0]

@@ -1,6 +1,7 @@
 """Blocks a launch until the window has capacity for it, and refuses one that can never fit."""
 
 import gc
+from collections.abc import Collection
 from typing import NoReturn
 
 from reorder.driver.core.limits import USABLE_STORAGE_FRACTION
@@ -10,6 +11,7 @@ from reorder.driver.frontend.atomic import apply_steps
 from reorder.driver.frontend.batch import LogRecord, continues_chain, count_bytes_per_copy
 from reorder.driver.frontend.faults import FaultHistory, make_fault
 from reorder.driver.frontend.inventory import describe_largest_arrays
+from reorder.driver.frontend.node_storage import exceeds_node_storage
 from reorder.driver.frontend.registers import Retention
 from reorder.driver.frontend.submission import LaunchQueue
 from reorder.driver.frontend.waiting import Waiter
@@ -17,6 +19,7 @@ from reorder.driver.launch import Launch, Origin
 from reorder.errors import ClusterMemoryError
 from reorder.primitives.repeated_work import describe_excess_work
 from reorder.protocol.cluster import View
+from reorder.protocol.version import Version
 
 MAX_LAUNCH_PAYLOAD_BYTES = 896 << 20
 """With MAX_WINDOW_PAYLOAD_BYTES from earlier launches of the same batch, this fits in one message."""
@@ -58,7 +61,9 @@ class Admission:
             self._excess_bytes = excess_bytes
         return limits.can_store(stored_bytes - self._excess_bytes, nbytes)
 
-    def admit_launch(self, origin: Origin, record: LogRecord, refusal_reason: str = "") -> None:
+    def admit_launch(
+        self, origin: Origin, record: LogRecord, refusal_reason: str = "", is_selection: bool = False
+    ) -> None:
         queue = self._queue
         if queue.registers.dropped:
             queue.log_drops()
@@ -71,12 +76,32 @@ class Admission:
         if record.load.nbytes and not self._can_store(load.nbytes):
             self._require_storage(origin, record, refusal_reason)
         elif not load.is_within(limits.window):
-            is_batch_alone = queue.submitted_load.launches == channel.retired_load.launches
+            can_queue = self._can_queue(load, is_selection)
+            if can_queue:  # A batch is dispatched whole, so it has to fit in the window by itself.
+                load = queue.load.subtract(queue.submitted_load).add(record.load)
+            is_batch_alone = can_queue or queue.submitted_load.launches == channel.retired_load.launches
             fits_when_fused = Load(load.launches, load.tasks, upload_bytes=load.upload_bytes).is_within(
                 limits.window
             )
-            if not (is_batch_alone and fits_when_fused and continues_chain(queue.batch, record)):
+            if is_batch_alone and fits_when_fused and continues_chain(queue.batch, record):
+                return
+            if not can_queue:
                 self._wait_for_window(record.load)
+            elif not load.is_within(limits.window):
+                queue.flush_batch()
+
+    def _can_queue(self, load: Load, is_selection: bool) -> bool:
+        """Return whether the unretired load may wait for the window's bytes and tasks at its dispatch.
+
+        It may in and beside a block that does not wait. Launches are planned for the storage that load leaves
+        free, so only a selection that reads bypass may take the second half of it.
+        """
+        queue, channel = self._queue, self._queue.channel
+        return (
+            (queue.has_pending_block or any(request.is_in_body() for request in queue.block_requests))
+            and Load(load.launches, upload_bytes=load.upload_bytes).is_within(channel.limits.window)
+            and (is_selection or 2 * load.nbytes <= channel.limits.capacity_bytes - channel.stored_bytes)
+        )
 
     def admit_work(self, launch: Launch, run_count: int = 1) -> None:
         """Refuse a launch whose planned passes repeat too much work in run_count runs."""
@@ -138,6 +163,22 @@ class Admission:
                 if self._can_store(nbytes):
                     return True
         return self._request_shard_return(nbytes)
+
+    def reclaim_node_storage(self, result: Version, inputs: Collection[Version]) -> bool:
+        """Like reclaim_storage, for the blocks of result on each node."""
+        channel = self._queue.channel
+
+        def has_space(is_rest_even: bool) -> bool:
+            if (view := channel.view) is None or not any(shard.holders for shard in view.shards):
+                return True
+            stored_bytes = channel.stored_bytes + self._queue.get_unretired_load().nbytes
+            return not exceeds_node_storage(view, result, inputs, stored_bytes, is_rest_even)
+
+        if has_space(is_rest_even=False):
+            return True
+        # A commit would copy a version that the next line may replace, and could itself overfill a node.
+        self._waiter.wait_for_level(SyncLevel.OBSERVABLE)
+        return has_space(is_rest_even=True)
 
     def _request_shard_return(self, nbytes: int) -> bool:
         """Return whether nbytes fit once the members that lost their shards for being slow have them back."""

@@ -51,7 +51,7 @@ class DeferredBlock(ContextDecorator):
     def _recreate_cm(self) -> Self:
         return type(self)(self._find_sync_function)
 
-    def __enter__(self) -> None:
+    def __enter__(self) -> Any:
         self.sync_functions, self._has_exited = {self._find_sync_function(): None}, False
         _blocks.set((*(block for block in _blocks.get() if block.is_active), self))
 

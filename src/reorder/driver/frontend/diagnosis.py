@@ -7,12 +7,15 @@ from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
+from reorder.driver.call_site import find_user_line
 from reorder.driver.entry import Entry, EntryState, Load
 from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.fault_errors import build_task_error, make_task_faults
 from reorder.driver.frontend.faults import Fault, describe_fault
 from reorder.driver.frontend.front_end import FrontEnd
+from reorder.driver.launch import Origin
 from reorder.errors import DiscardedArrayError
 from reorder.primitives.exceptions import load_in_client
 from reorder.primitives.execution import run_tile
@@ -64,7 +67,8 @@ def find_failures(session: FrontEnd, launch: FailedLaunch) -> list[Fault]:
     records = launch.repeated_records
     stages = [record.stage for record in records]
     load = Load(1, sum(stage.loop.tile_count for stage in stages), count_peak_bytes(stages))
-    entry = Entry(records, {}, load, records[-1].origin)
+    # A rollback resets launch_count from the origin of its entry, so the query takes the next launch_index.
+    entry = Entry(records, {}, load, Origin(session.launch_count + 1, "find_failures", *find_user_line()))
     entry.uploads = {key: launch.uploads[key] for key in entry.get_output_versions() if key in launch.uploads}
     entry.context, entry.runs_to_end = launch.arguments, True
     registers = session.registers.get_registers()  # They keep the inputs alive until the query ends.
@@ -79,7 +83,7 @@ def find_failures(session: FrontEnd, launch: FailedLaunch) -> list[Fault]:
         return make_task_faults(entry, causes, launch.written_keys)
     if final_cause.kind == FaultKind.EXTERNAL_EFFECT:
         raise RuntimeError(_EFFECTS_MESSAGE)
-    error, fault = build_task_error(entry, final_cause)
+    error, fault = build_task_error(replace(entry, origin=records[-1].origin), final_cause)
     error.add_note(f"{describe_fault(fault)}\nfind_failures could not run the other tiles to their end.")
     raise error
 

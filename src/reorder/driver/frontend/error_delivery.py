@@ -70,6 +70,12 @@ class ErrorDelivery:
     def untrack_error(self, error: BaseException) -> None:
         self._errors.pop(id(error), None)
 
+    def record_delivery(self, error: BaseException) -> None:
+        """The caller raises error to the program, so no later operation has to."""
+        self.untrack_error(error)
+        if error is self.unraised_error:
+            self.unraised_error = None
+
     def raise_suppressed_error(self) -> None:
         if (error := self.unraised_error) is not None:
             self.track_error(error)

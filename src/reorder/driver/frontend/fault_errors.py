@@ -15,7 +15,13 @@ from reorder.errors import (
     NodeLostError,
     RecomputationError,
 )
-from reorder.primitives.exceptions import break_reference_cycles, decode_exception, decode_task_output
+from reorder.primitives.exceptions import (
+    break_reference_cycles,
+    decode_exception,
+    decode_message,
+    decode_task_output,
+    has_omitted_values,
+)
 from reorder.primitives.kernel_results import BLOCK_ERROR_ATTRIBUTE, DtypeMismatchError
 from reorder.protocol.cluster import View
 from reorder.protocol.messages import FaultKind, TaskFault
@@ -106,6 +112,8 @@ def make_task_faults(
             error, remote_traceback, output = _decode_cause(cause)
             template = templates[cause.detail] = make_fault(break_reference_cycles(error), origin)
             template.remote_traceback, template.output = remote_traceback, output
+            if cause.kind == FaultKind.EXCEPTION and has_omitted_values(cause.detail):
+                template.message = decode_message(cause.detail)
             if BLOCK_ERROR_ATTRIBUTE in vars(error):
                 block_details.add(cause.detail)
         # The array layer corrects a wrong prediction of dtypes itself.

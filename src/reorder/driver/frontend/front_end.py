@@ -284,7 +284,7 @@ class FrontEnd:
             if (record.properties.reads_sources or is_producer) and self.add_passes(launch, caller):
                 record = make_log_record(launch, caller)
             self.admission.admit_work(launch)
-        self.admission.admit_launch(launch.origin, record, launch.refusal_reason)
+        self.admission.admit_launch(launch.origin, record, launch.refusal_reason, launch.is_selection)
         if caller is not None and record.properties.is_fallible:
             self._run_fallible_launch(launch, record, caller)
         else:

@@ -3,7 +3,7 @@
 An array is one register. Any other object is a register with its pickle, and one more for each of its arrays.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from reorder.driver.call_site import escape_surrogates
 from reorder.driver.frontend.atomic import apply_steps
@@ -21,11 +21,12 @@ _OBJECT_OPERATION = "publish_object"
 
 
 def get_names(session: FrontEnd) -> list[str]:
-    return sorted(
-        key.removeprefix(PUBLISHED_PREFIX)
-        for key, register in list(session.registers.published.items())
-        if register.value is not None and PART_SEPARATOR not in key
-    )
+    registers = list(session.registers.published.items())
+    return extract_names(key for key, register in registers if register.value is not None)
+
+
+def extract_names(published_keys: Iterable[str]) -> list[str]:
+    return sorted(key.removeprefix(PUBLISHED_PREFIX) for key in published_keys if PART_SEPARATOR not in key)
 
 
 def get_keys(name: str, value_count: int) -> set[str]:
@@ -76,8 +77,14 @@ def copy_values(session: FrontEnd, name: str) -> tuple[list[Register], bool]:
 
 def view_values(session: FrontEnd, table: Mapping[str, Value], name: str) -> tuple[list[Register], bool]:
     """Like copy_values for a rename table, without a launch. The registers keep no version alive."""
+    values, is_object = select_values(table, name)
+    return [Register(session, "", value) for value in values], is_object
+
+
+def select_values(table: Mapping[str, Value], name: str) -> tuple[list[Value], bool]:
+    """Return the values of name, which table must have, and whether the first is a pickle."""
     values = _list_parts(table.get, name)
-    return [Register(session, "", value) for value in values], values[0].origin.operation == _OBJECT_OPERATION
+    return values, values[0].origin.operation == _OBJECT_OPERATION
 
 
 def remove_name(session: FrontEnd, name: str) -> None:

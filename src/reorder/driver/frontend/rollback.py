@@ -42,6 +42,14 @@ def roll_back(
             failure.table,
             restored_registers,
         )
+        # The body of a block can catch the error and continue.
+        steps += [
+            (setattr, request, "rollback_error", error)
+            for request in queue.block_requests
+            if request.rollback_error is None and not request.is_in_body() and request.is_affected_by(failure)
+        ]
+        if queue.last_block_request and queue.last_block_request.is_affected_by(failure):
+            steps.append((setattr, queue, "last_block_request", None))  # The error keeps arrays alive.
     # The array layer makes the launch again after these errors, unless it has already returned.
     if not isinstance(error, DtypeMismatchError | ScratchConflictError) or (entry and entry.is_deferred):
         queue.views.record_deaths(queue.launch_count)

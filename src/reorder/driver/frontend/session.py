@@ -1,7 +1,7 @@
 """What the array layer and the client call: launches, reads, sync points and named arrays."""
 
 from _thread import RLock
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext
 from functools import partial
 from operator import setitem
@@ -13,11 +13,11 @@ from numpy.typing import NDArray
 
 from reorder.driver.backend import Backend
 from reorder.driver.call_site import CallerState
-from reorder.driver.channel import WAIT_SLICE_SECONDS
+from reorder.driver.channel import ALL_LAUNCHES, WAIT_SLICE_SECONDS
 from reorder.driver.core.durability import SNAPSHOT_PREFIX, select_blocking_values
 from reorder.driver.core.machine import DriverCore
-from reorder.driver.core.reads import ReadRequest, count_transferred_bytes
-from reorder.driver.core.requests import SyncLevel, SyncRequest
+from reorder.driver.core.reads import BypassingRead, ReadRequest, count_transferred_bytes
+from reorder.driver.core.requests import BlockRequest, SyncLevel, SyncRequest
 from reorder.driver.frontend import diagnosis, publication
 from reorder.driver.frontend.atomic import apply_steps, call_with_lock
 from reorder.driver.frontend.batch import make_write_record
@@ -266,15 +266,15 @@ class Session(FrontEnd):
             self.enter_sync_point()
             self.channel.add_request(SyncRequest(SyncLevel.COMMIT_HINT))
 
-    def cancel(self) -> Fault | None:
-        """Squash the oldest unfinished launch. Another thread may be waiting for it with the lock held."""
+    def cancel(self, block: BlockRequest | None = None) -> Fault | None:
+        """Squash the oldest unfinished launch, or that of block. A waiting thread may hold the lock."""
         self.check_open()
         previous = self.faults[-1] if self.faults else None
 
         def cancel_launches() -> None:
             if find_cancellation() is None:
                 self.enter_sync_point("cancel")
-                self.waiter.wait_for_cancellation()
+                self.waiter.wait_for_cancellation(block)
 
         def find_cancellation() -> Fault | None:
             fault = self.faults[-1] if self.faults else None
@@ -286,10 +286,10 @@ class Session(FrontEnd):
 
         try:
             while not call_with_lock(self.lock, WAIT_SLICE_SECONDS / 5, cancel_launches):
-                if find_cancellation() is not None:
+                if find_cancellation() is not None or (block and not block.is_pending):
                     break
                 # The waiting thread rolls back, and raises LaunchCancelledError.
-                self.channel.cancel_launches()
+                self.channel.cancel_launches(None, block.launch_indices if block else ALL_LAUNCHES)
         except KeyboardInterrupt:
             self.channel.withdraw_cancellation()
             raise
@@ -329,25 +329,30 @@ class Session(FrontEnd):
                 register = launch.create_register(launch.evaluate(expression, tiles), tiles)
             return self.read_region(register.get_value().expression, region)
 
-    def _fetch_regions(self, reads: Reads) -> Reader:
+    def _fetch_regions(self, reads: Reads, registers: Mapping[str, Expression] | None = None) -> Reader:
         self.check_open()
         with self.lock:
             self.enter_sync_point("read")
             apply_steps(self.queue.plan_snapshot_takeover())
-            request = ReadRequest(reads)
+            request = ReadRequest(reads) if registers is None else BypassingRead(reads, registers)
             self.waiter.wait_for_request(request)
         return request.reader
 
     def read_region(self, expression: Expression, region: Region) -> NDArray[Any]:
         return self.read_regions([(expression, region)])[0]
 
-    def read_regions(self, items: Sequence[tuple[Expression, Region]]) -> list[NDArray[Any]]:
-        """Fetch all items concurrently. No result shares memory with another."""
+    def read_regions(
+        self, items: Sequence[tuple[Expression, Region]], registers: Mapping[str, Expression] | None = None
+    ) -> list[NDArray[Any]]:
+        """Fetch all items concurrently. No result shares memory with another.
+
+        With the expressions of the registers that items select from, by key, wait only for their writers.
+        """
         reads: Reads = []
         for expression, region in items:
             self.check_versions(get_versions(expression))
             collect_reads(expression, region, reads)
-        reader = self._fetch_regions(reads)
+        reader = self._fetch_regions(reads, registers)
         results: dict[int, NDArray[Any]] = {}
         for expression, region in items:
             values = evaluate_region(expression, region, reader)
@@ -584,6 +589,6 @@ def is_session_deferred() -> bool:
 
 def get_session() -> Session:
     if not _open_sessions:
-        raise ClusterError("no client is connected; call reorder.connect() first")
+        raise ClusterError("no client is connected that can launch; call reorder.connect() without read_only")
     session = _open_sessions[-1]
     return session() if callable(session) else session

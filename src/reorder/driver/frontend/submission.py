@@ -8,10 +8,12 @@ from _thread import RLock
 from collections.abc import Callable, Container, Iterable, Sequence
 from operator import setitem
 from typing import Any, Protocol
+from weakref import WeakSet
 
 from reorder.driver.backend import Backend
 from reorder.driver.channel import Channel, CoreCall
 from reorder.driver.core.chains import inherit_success
+from reorder.driver.core.requests import BlockRequest
 from reorder.driver.entry import Entry, Failure, Load
 from reorder.driver.frontend.atomic import Step, apply_steps, plan_assignments
 from reorder.driver.frontend.batch import LogRecord, build_entry, make_write_record
@@ -79,6 +81,9 @@ class LaunchQueue:
         """The latest fallible launch, if predicted successors have completed together with it."""
         self.last_staging_entry: Entry | None = None
         """The latest confirmed launch that stages files, until its call of collect_results ends."""
+        self.block_requests = WeakSet[BlockRequest]()
+        self.last_block_request: BlockRequest | None = None
+        """Of the `deferred(wait=False)` block that was left last, since the latest rollback of one."""
         self.ordinal = 0
         self.batch: list[LogRecord] = []
         self.submitted_load = Load()
@@ -94,6 +99,10 @@ class LaunchQueue:
         """Whether the youngest launch before the batch can fail."""
         first_index = next((item.origin.launch_index for item in self.batch if item.origin), 0)
         return first_index == self.last_fallible_index + 1
+
+    @property
+    def has_pending_block(self) -> bool:
+        return (request := self.last_block_request) is not None and request.is_pending
 
     def _plan_command(self, command: CoreCall) -> Step:
         return (self.channel.commands.append, command)

@@ -3,14 +3,17 @@
 The main thread gets the error of a thread or a pool's job that has ended.
 """
 
+import asyncio
 import gc
 import sys
 import threading
 from concurrent.futures import Future
+from dis import opname
 from inspect import CO_COROUTINE
+from itertools import takewhile
 from operator import setitem
-from traceback import walk_stack
-from types import FrameType
+from traceback import walk_stack, walk_tb
+from types import FrameType, TracebackType
 from typing import NamedTuple
 from weakref import ref
 
@@ -51,6 +54,8 @@ class _UndoneWrites(NamedTuple):
     discarded_registers: list[ref[Register]]
     pinned_registers: list[Register]
     """The restored ones. The thread may have rebound one to an array that is now discarded."""
+    event_loop: ref[object] | None
+    """What that thread was running at the rollback, with a single task."""
 
     def find_receiver_id(self) -> int:
         """The worker's next job has lost nothing."""
@@ -100,6 +105,7 @@ class ThreadRollbacks:
                         [],
                         [],
                         [],
+                        _find_event_loop(thread_id),
                     )
                 references = record.discarded_registers if is_discarded else record.updated_registers
                 references.append(ref(register))
@@ -121,6 +127,10 @@ class ThreadRollbacks:
                 if (error := reference()) is not None and (traceback := error.__traceback__) is not None:
                     frame = traceback.tb_frame
                     record.notified_ids.update(thread_ids := _find_thread_ids(frame))
+                    if (loop := record.event_loop and record.event_loop()) and _was_caught_in(
+                        loop, traceback
+                    ):
+                        record.notified_ids.add(record.thread_id)
                     is_suspended = frame.f_code.co_flags & CO_COROUTINE and not thread_ids
                     if is_suspended or get_module_name(frame) in _POOL_MODULES:
                         references.append(reference)
@@ -177,6 +187,27 @@ def _find_job(thread_id: int) -> ref[Future[object]] | None:
         ):
             return ref(future)
     return None
+
+
+def _find_event_loop(thread_id: int) -> ref[object] | None:
+    """Return None if it has several tasks, because one can catch the error while another has written."""
+    for frame in _get_other_stacks().get(thread_id, ()):
+        if get_module_name(frame) == "asyncio.base_events" and frame.f_code.co_name == "run_forever":
+            loop = frame.f_locals["self"]
+            return ref(loop) if len(asyncio.all_tasks(loop)) == 1 else None
+    return None
+
+
+def _was_caught_in(loop: object, traceback: TracebackType) -> bool:
+    """Return whether a coroutine of loop has caught the error of asyncio.to_thread, and has returned."""
+    handler, *frames = (frame for frame, _ in walk_tb(traceback))
+    if not opname[handler.f_code.co_code[handler.f_lasti]].startswith(("RETURN_VALUE", "RETURN_CONST")):
+        return False
+    coroutines = takewhile(lambda frame: frame.f_code.co_flags & CO_COROUTINE, [handler, *frames])
+    return any(
+        get_module_name(frame) == "asyncio.threads" and frame.f_locals.get("loop") is loop
+        for frame in coroutines
+    )
 
 
 def _get_other_stacks() -> dict[int, list[FrameType]]:

@@ -5,9 +5,9 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Protocol
 
-from reorder.driver.channel import WAIT_SLICE_SECONDS
-from reorder.driver.core.requests import SyncLevel, SyncRequest
-from reorder.driver.entry import Entry, EntryState
+from reorder.driver.channel import ALL_LAUNCHES, WAIT_SLICE_SECONDS
+from reorder.driver.core.requests import BlockRequest, SyncLevel, SyncRequest
+from reorder.driver.entry import Entry, EntryState, Failure
 from reorder.driver.frontend.error_delivery import ErrorDelivery
 from reorder.driver.frontend.faults import FaultHistory, get_attached_fault
 from reorder.driver.frontend.lost_blocks import explain_loss
@@ -53,21 +53,33 @@ class Waiter:
 
     def _note_checkpoint(self, error: BaseException) -> BaseException:
         self.loss_count += isinstance(error, DataLostError)
+        if isinstance(error, DataLostError) and (note := self._queue.channel.get_refill_timeout_note()):
+            error.add_note(note)
         if self.latest_checkpoint and isinstance(error, DataLostError | NodeLostError):
             error.add_note(f"The latest checkpoint is {self.latest_checkpoint}.")
         return error
 
-    def wait_until(self, predicate: Callable[[], bool], failing_entry: Entry | None = None) -> None:
+    def wait_until(
+        self,
+        predicate: Callable[[], bool],
+        failing_entry: Entry | None = None,
+        request: SyncRequest | None = None,
+    ) -> None:
         """Block until predicate holds after all commands so far. The I/O thread evaluates it.
 
-        A TaskFault of failing_entry also ends the wait, but is left to the caller.
+        A TaskFault of failing_entry also ends the wait, but is left to the caller. A failure that does not
+        affect request stays pending, and the wait continues.
         """
         channel, backend = self._queue.channel, self._queue.backend
         timeout = channel.settings.recovery_timeout
         start = backend.get_time()
 
+        def get_failure() -> Failure | None:
+            failure = channel.failure
+            return failure if failure and (request is None or request.is_affected_by(failure)) else None
+
         def can_wake() -> bool:
-            return predicate() or channel.failure is not None or channel.fatal_error is not None
+            return predicate() or get_failure() is not None or channel.fatal_error is not None
 
         try:
             while not backend.wait_until(can_wake, WAIT_SLICE_SECONDS):
@@ -88,7 +100,7 @@ class Waiter:
             if self.observer is not None:
                 self.observer.finish()
         channel.check_running()
-        if (failure := channel.failure) is not None:
+        if (failure := get_failure()) is not None:
             if failing_entry and failure.entry is failing_entry and isinstance(failure.cause, TaskFault):
                 return
             try:
@@ -121,7 +133,7 @@ class Waiter:
             queue.stop_runahead("sync point")
         try:
             channel.add_request(request)
-            self.wait_until(lambda: request.is_done)
+            self.wait_until(lambda: request.is_done, None, request)
         except BaseException:
             channel.cancel_request(request)
             raise
@@ -132,12 +144,15 @@ class Waiter:
             # Raising the original would form a reference cycle that keeps the caller's arrays alive.
             raise self._note_checkpoint(copy.copy(request.error))
 
-    def wait_for_cancellation(self) -> None:
-        """Cancel the unfinished launches. If this raises, the cancellation has no later effect."""
+    def wait_for_cancellation(self, block: BlockRequest | None) -> None:
+        """Cancel the unfinished launches, or those of block. If this raises, that has no later effect."""
         queue, channel = self._queue, self._queue.channel
         try:
-            channel.cancel_launches()
-            self.wait_for_level(SyncLevel.OBSERVABLE)
+            channel.cancel_launches(None, block.launch_indices if block else ALL_LAUNCHES)
+            if block is None:
+                self.wait_for_level(SyncLevel.OBSERVABLE)
+            else:
+                self.wait_until(lambda: not block.is_pending, request=block)
         except LaunchCancelledError as error:
             self.delivery.untrack_error(error)
         except (ClusterError, KeyboardInterrupt) as error:

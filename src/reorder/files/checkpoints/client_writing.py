@@ -5,12 +5,15 @@ from concurrent.futures import CancelledError, ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.driver.channel import WAIT_SLICE_SECONDS, Channel
+from reorder.files.captured_reader import Definitions
 from reorder.files.checkpoints.arrays import ArrayEntry, BoxReport, CheckpointSink
 from reorder.files.checkpoints.restoring import is_checkpoint_source
+from reorder.files.checkpoints.source_process import ProcessPayload, SourceProcesses
 from reorder.files.checkpoints.writing import CheckpointWrite
 from reorder.primitives.block_store import BlockStore
 from reorder.primitives.expressions import (
@@ -20,35 +23,44 @@ from reorder.primitives.expressions import (
     collect_reads,
     evaluate_region,
     is_derived,
-    iterate_leaves,
 )
+from reorder.primitives.expressions.traversal import replace_sources
 from reorder.protocol.grid import Region, get_cell_region, make_full_region
 
 MAX_CONCURRENT_BOXES = 4
 
 
 class FileReferenceError(Exception):
-    """A function of the user, or the library of a file format, must not run beside the program's thread."""
-
-
-def _check_readable(expression: Expression) -> None:
-    if is_derived(expression) or any(
-        type(leaf) is Source and not (leaf.scratch_name or is_checkpoint_source(leaf))
-        for leaf in iterate_leaves(expression)
-    ):
-        raise FileReferenceError
+    """A read needs the user's code or setup functions, which only an executor provides."""
 
 
 class ClientWrite(CheckpointWrite):
     """It needs neither the session's lock nor an executor."""
 
-    def __init__(self, channel: Channel, store: BlockStore, is_cancelled: threading.Event) -> None:
+    def __init__(
+        self, channel: Channel, store: BlockStore, is_cancelled: threading.Event, has_setups: bool
+    ) -> None:
         super().__init__(store, is_incremental=True)
         self._channel, self._is_cancelled = channel, is_cancelled
+        self._has_setups, self._processes = has_setups, SourceProcesses(is_cancelled)
+
+    def close(self) -> None:
+        self._processes.close()
+
+    def _redirect_file_reads(self, array: Array) -> Expression:
+        def redirect_source(source: Source) -> Source:
+            if source.scratch_name or is_checkpoint_source(source):
+                return source
+            if self._has_setups or Definitions.__name__.encode() in source.source.data:
+                raise FileReferenceError
+            return replace(source, source=ProcessPayload(source.source.data, self._processes))
+
+        if is_derived(expression := array.get_expression()):
+            raise FileReferenceError
+        return replace_sources(expression, redirect_source)
 
     def read_array(self, array: Array) -> NDArray[Any]:
-        _check_readable(expression := array.get_expression())
-        return self._read_region(expression, make_full_region(array.shape))
+        return self._read_region(self._redirect_file_reads(array), make_full_region(array.shape))
 
     def _read_region(self, expression: Expression, region: Region) -> NDArray[Any]:
         reads: Reads = []
@@ -70,12 +82,11 @@ class ClientWrite(CheckpointWrite):
             box = get_cell_region(sink.layout.boxes, index)
             return sink.write_region(box, self._read_region(expression, box))
 
-        for _, array in items:
-            _check_readable(array.get_expression())
+        expressions = [self._redirect_file_reads(array) for _, array in items]
         reports = []
         with ThreadPoolExecutor(MAX_CONCURRENT_BOXES, "reorder-checkpoint") as pool:
-            for sink, array in items:
+            for (sink, _), expression in zip(items, expressions, strict=True):
                 indices = range(sink.layout.box_count)
-                for box_reports in pool.map(partial(write_box, sink, array.get_expression()), indices):
+                for box_reports in pool.map(partial(write_box, sink, expression), indices):
                     reports += box_reports
         return reports

@@ -64,8 +64,12 @@ def write_arrays(
     arrays: Mapping[str, Values],
     is_incremental: bool,
     restored_check: RestoredCheck = "raise",
+    is_exclusive: bool = False,
 ) -> Manifest:
-    """Publish a checkpoint of documents, which refer to arrays by their keys."""
+    """Publish a checkpoint of documents, which refer to arrays by their keys.
+
+    With is_exclusive, the write starts again if another has published, which fails in a displaced client.
+    """
     barrier = WriteBarrier([session], is_transaction=True)
     try:
         with session.get_lock():
@@ -74,14 +78,15 @@ def write_arrays(
                 with write.clean_up():
                     entries = write.write_objects(arrays)
                     barrier.commit_launches()
-                    if manifest := write.create_manifest(documents, entries):
+                    if manifest := write.create_manifest(documents, entries, is_exclusive):
                         add_refill_sources(session.channel, store, manifest, arrays)
                         release_unused_holds(session)
                         return manifest
     finally:
         barrier.check_held_launches()
+    cause = "pruned or written to" if is_exclusive else "pruned"
     raise OSError(
-        f"no checkpoint was written, because url={store.url!r} was pruned during each of {MAX_ATTEMPTS} "
+        f"no checkpoint was written, because url={store.url!r} was {cause} during each of {MAX_ATTEMPTS} "
         "attempts; prune between checkpoints"
     )
 
@@ -120,9 +125,16 @@ class CheckpointWrite(ABC):
     def _is_fenced(self, catalog: Catalog) -> bool:
         return catalog.generation != self._catalog.generation
 
-    def create_manifest(self, documents: dict[str, Any], entries: dict[str, ArrayEntry]) -> Manifest | None:
-        """Return None if a prune has intervened, which may delete the objects that were written or reused."""
+    def create_manifest(
+        self, documents: dict[str, Any], entries: dict[str, ArrayEntry], is_exclusive: bool = False
+    ) -> Manifest | None:
+        """Return None if a prune has intervened, which may delete the objects that were written or reused.
+
+        With is_exclusive, also if another checkpoint has, because that one may have later values.
+        """
         while not self._is_fenced(catalog := read_catalog(self._store)):
+            if is_exclusive and catalog.next_number > self._catalog.next_number:
+                break
             manifest = Manifest(
                 number=catalog.next_number,
                 generation=catalog.generation,

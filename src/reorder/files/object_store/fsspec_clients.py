@@ -5,7 +5,7 @@ import errno
 import posixpath
 import secrets
 from collections import deque
-from collections.abc import Awaitable, Callable, Collection, Hashable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Hashable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import datetime
@@ -20,7 +20,7 @@ from zarr.storage import FsspecStore
 
 from reorder.files.backend_source import ReaderIdentity, identify_reader
 from reorder.files.locations import get_protocols, is_cache, join_key
-from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_concurrently, wait_for
+from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_all, run_concurrently, wait_for
 from reorder.files.object_store.s3_transfers import (
     S3Transfers,
     TransferError,
@@ -42,6 +42,16 @@ MIN_THREADED_UPLOADS = 64
 """For fewer requests, starting threads and connections costs about as much as it saves."""
 
 _MAX_S3_DELETE_COUNT = 1000
+_MAX_PUT_BYTES = 5 * 10**9
+_TRANSIENT_CODES = (
+    "ConditionalRequestConflict",
+    "InternalError",
+    "OperationAborted",
+    "ServiceUnavailable",
+    "SlowDown",
+)
+_DELETE_RETRY_SECONDS = (0.1, 0.5, 2.0, 8.0)
+"""botocore does not retry the errors of single keys, which arrive with status 200."""
 _MAX_IMMEDIATE_BODY_BYTES = 32 << 20
 """A larger body waits for the service's consent ("100 Continue"), which costs a round trip."""
 _UPLOAD_TOKEN_NAME = "reorder-upload"
@@ -221,7 +231,7 @@ class GcsClient(FsspecClient):
 class S3Client(FsspecClient):
     """Makes one request per operation. s3fs precedes each read and copy with a HEAD request."""
 
-    has_server_copies = has_uploads = True
+    has_server_copies = has_uploads = has_range_listings = True
 
     def __getstate__(self) -> dict[str, Any]:
         file_system = self.store.fs
@@ -279,7 +289,10 @@ class S3Client(FsspecClient):
 
     async def create_object(self, key: str, data: bytes) -> None:
         try:
-            await self._call_object("put_object", key, Body=data, IfNoneMatch="*")
+            if len(data) > _MAX_PUT_BYTES:
+                await super().create_object(key, data)
+            else:
+                await self._call_object("put_object", key, Body=data, IfNoneMatch="*")
         except OSError as error:
             # s3fs recognizes the refusal only with a detail that other services than S3 omit.
             if getattr(error.__cause__, "response", {}).get("Error", {}).get("Code") == "PreconditionFailed":
@@ -336,36 +349,74 @@ class S3Client(FsspecClient):
         ]
 
         async def delete_batch(start: int) -> None:
-            batch = {"Objects": objects[start : start + _MAX_S3_DELETE_COUNT], "Quiet": True}
-            response = await file_system._call_s3("delete_objects", Bucket=bucket, Delete=batch)
-            for error in response.get("Errors", ()):
-                if error["Code"] not in ("NoSuchKey", "PreconditionFailed"):
-                    number = {"AccessDenied": errno.EACCES, "NotImplemented": errno.ENOSYS}.get(
-                        error["Code"], errno.EIO
-                    )
-                    raise OSError(number, f"cannot delete s3://{bucket}/{error['Key']}: {error['Message']}")
+            batch, delays = objects[start : start + _MAX_S3_DELETE_COUNT], list(_DELETE_RETRY_SECONDS)
+            while batch:
+                options = {
+                    "Bucket": bucket,
+                    "Delete": {"Objects": batch, "Quiet": True},
+                    **file_system.req_kw,
+                }
+                failed_keys = set()
+                for error in (await file_system._call_s3("delete_objects", **options)).get("Errors", ()):
+                    if delays and error["Code"] in _TRANSIENT_CODES:
+                        failed_keys.add(error["Key"])
+                    elif error["Code"] not in ("NoSuchKey", "PreconditionFailed"):
+                        raise _make_deletion_error(bucket, error)
+                if batch := [item for item in batch if item["Key"] in failed_keys]:
+                    await asyncio.sleep(delays.pop(0))
 
         await run_concurrently(delete_batch, range(0, len(objects), _MAX_S3_DELETE_COUNT), limit=4)
 
     async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
-        entries = await self._list_entries(prefix)
-        return {name: make_object_info(item) for name, item in entries.items() if name and name[-1] != "/"}
+        return _describe_objects(await self._list_entries(prefix))
+
+    async def list_key_ranges(self, prefix: str, boundaries: Sequence[str]) -> dict[str, ObjectInfo]:
+        """Each range ends at an object that a later range has listed, or at the end of the prefix.
+
+        No names are compared, so the result is complete for any boundaries and any order of the service.
+        """
+        if not boundaries:
+            return await self.list_objects(prefix)
+        root = self.store.fs.split_path(self._get_path(prefix))[1]
+        ranges = [self._iterate_pages(prefix)]
+        ranges += [self._iterate_pages(prefix, StartAfter=join_key(root, name)) for name in boundaries]
+        entries: dict[str, Any] = {}
+
+        async def list_range(index: int) -> None:
+            later_names = {next(iter(page)) for page in first_pages[index + 1 :] if page}
+            page = first_pages[index]
+            while page is not None:
+                entries.update(page)
+                page = await anext(ranges[index], None) if later_names.isdisjoint(page) else None
+
+        # A directory bucket refuses StartAfter. Any other error recurs below.
+        with suppress(OSError):
+            first_pages = await run_all(*map(anext, ranges))
+            await run_concurrently(list_range, range(len(ranges)))
+            return _describe_objects(entries)
+        return await self.list_objects(prefix)
 
     async def list_names(self, prefix: str) -> list[str]:
         """s3fs would follow an empty listing with one of the parent."""
         return [name.rstrip("/") for name in await self._list_entries(prefix, Delimiter="/") if name]
 
     async def _list_entries(self, prefix: str, **options: Any) -> dict[str, Any]:
+        pages = self._iterate_pages(prefix, **options)
+        return {name: item async for page in pages for name, item in page.items()}
+
+    async def _iterate_pages(self, prefix: str, **options: Any) -> AsyncIterator[dict[str, Any]]:
+        """Yield the entries of each page, by their names relative to prefix."""
         bucket, root, _ = self.store.fs.split_path(self._get_path(prefix))
         file_system, root = await _connect_file_system(self.store.fs), root and root + "/"
-        entries, options = {}, {"Bucket": bucket, "Prefix": root, **file_system.req_kw, **options}
+        options = {"Bucket": bucket, "Prefix": root, **file_system.req_kw, **options}
         old_markers = set[Hashable]()
         while True:
             page = await file_system._call_s3("list_objects_v2", **options)
-            for item in (*page.get("Contents", ()), *page.get("CommonPrefixes", ())):
-                entries[(item.get("Key") or item["Prefix"]).removeprefix(root)] = item
+            items = (*page.get("Contents", ()), *page.get("CommonPrefixes", ()))
+            yield {(item.get("Key") or item["Prefix"]).removeprefix(root): item for item in items}
             if not page.get("IsTruncated"):
-                return entries
+                return
+            options.pop("StartAfter", None)
             markers = {"ContinuationToken": page.get("NextContinuationToken")}
             if not _advance_listing(options, markers, old_markers):
                 raise _make_listing_error(self.get_url(prefix))
@@ -450,6 +501,7 @@ class S3Client(FsspecClient):
             return True
         unconfirmed = {upload.id: key for key, upload in uploads.items()}
         bucket, root, _ = self.store.fs.split_path(self.store.path)
+        root = root and f"{root.rstrip('/')}/"  # A directory bucket refuses any other prefix.
         options = {"Bucket": bucket, "Prefix": root, **self.store.fs.req_kw}
         old_markers = set[Hashable]()
         with suppress(PermissionError):
@@ -458,7 +510,7 @@ class S3Client(FsspecClient):
                     "list_multipart_uploads", **options
                 )
                 for item in page.get("Uploads", ()):
-                    key = item["Key"].removeprefix(root and f"{root.rstrip('/')}/")
+                    key = item["Key"].removeprefix(root)
                     is_other = unconfirmed.pop(item["UploadId"], None) is None and key in uploads
                     if is_other and other_uploads is not None:
                         other_uploads[item["UploadId"]] = key
@@ -501,6 +553,10 @@ class S3Client(FsspecClient):
             await self._call_object("abort_multipart_upload", key, UploadId=upload.id)
 
 
+def _describe_objects(entries: Mapping[str, Any]) -> dict[str, ObjectInfo]:
+    return {name: make_object_info(item) for name, item in entries.items() if name and name[-1] != "/"}
+
+
 def _advance_listing(options: dict[str, Any], markers: Mapping[str, Any], old_markers: set[Hashable]) -> bool:
     """Make options request the page after markers. Return False if that would repeat a page."""
     values = tuple(markers.values())
@@ -509,6 +565,13 @@ def _advance_listing(options: dict[str, Any], markers: Mapping[str, Any], old_ma
     old_markers.add(values)
     options.update({name: value for name, value in markers.items() if value})
     return True
+
+
+def _make_deletion_error(bucket: str, error: Mapping[str, str]) -> OSError:
+    number = {"AccessDenied": errno.EACCES, "NotImplemented": errno.ENOSYS}.get(error["Code"], errno.EIO)
+    return OSError(
+        number, f"cannot delete s3://{bucket}/{error['Key']}: {error.get('Message', error['Code'])}"
+    )
 
 
 def _make_listing_error(url: str) -> OSError:

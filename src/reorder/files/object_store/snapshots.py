@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from contextvars import copy_context
 from dataclasses import dataclass
+from math import prod
 from typing import Any, Self
 from urllib.parse import unquote
 
@@ -27,12 +28,21 @@ from reorder.files.object_store.event_loop import (
 )
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient
 from reorder.files.posix.fingerprints import FileFingerprint, combine_clock_waits, take_fingerprint
+from reorder.files.zarr_layout import ZarrLayout, count_cells
 from reorder.files.zarr_metadata import decodes_alike, reduce_metadata
 from reorder.primitives.pins import Pins, make_token
 from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.source_io import read_counter
 
 MAX_BYTES_IN_FLIGHT = 128 << 20
+MIN_SPLIT_FILE_COUNT = 4000
+"""An array with fewer files is listed sequentially, which can begin before its metadata is known."""
+
+_MAX_RANGE_COUNT = 16
+_SAMPLE_COUNT = 256
+"""The number of random names per range, from which its boundaries are estimated."""
+_RANGE_FILE_COUNT = 800
+"""Such a range ends within its first page of 1,000 objects."""
 
 
 class StoredObject:
@@ -247,15 +257,27 @@ def _make_version_table(objects: Mapping[str, ObjectInfo]) -> NDArray[np.uint64]
     return table[table[:, 0].argsort()].T.copy()
 
 
+def _choose_boundaries(layout: ZarrLayout) -> list[str]:
+    """Return sorted names that divide the files of an array into ranges of about equal size."""
+    counts = count_cells(layout.shape, layout.file_shape)
+    if (file_count := prod(counts)) < MIN_SPLIT_FILE_COUNT:
+        return []
+    range_count = min(_MAX_RANGE_COUNT, 1 + file_count // _RANGE_FILE_COUNT)
+    positions = np.random.default_rng(0).integers(counts, size=(_SAMPLE_COUNT * range_count, len(counts)))
+    names = sorted(layout.key_format.format(*position) for position in positions.tolist())
+    return names[_SAMPLE_COUNT::_SAMPLE_COUNT]
+
+
 def take_object_snapshot(
     client: StoreClient,
     prefix: str,
     metadata_name: str,
-    file_bytes: int,
+    layout: ZarrLayout,
     listing: PrefetchedListing | None = None,
 ) -> ObjectSnapshot:
     """An array is pinned unless a listing has the version of each of its objects."""
     path = client.get_url(prefix)
+    file_bytes = prod(layout.get_file_shape((0,) * len(layout.shape))) * layout.dtype.itemsize
     concurrency = max(2, min(MAX_CONCURRENT_REQUESTS, MAX_BYTES_IN_FLIGHT // max(1, file_bytes)))
     if isinstance(client, IcechunkClient):
         urls = client.list_virtual_files()
@@ -272,10 +294,13 @@ def take_object_snapshot(
         pins = None if all(url.startswith("file://") for url in urls) else Pins(f"{path}/")
         return ObjectSnapshot(client, prefix, path, None, concurrency, metadata_name, identity, pins=pins)
     objects: dict[str, ObjectInfo] = {}
+    boundaries = _choose_boundaries(layout) if client.has_range_listings else []
+    if boundaries and listing:
+        listing.discard_objects()
     with suppress(NotImplementedError, PermissionError):
         objects = (listing and listing.wait_for_objects()) or {}
         if metadata_name not in objects and client.store.supports_listing:
-            objects = wait_for(client.list_objects(prefix))
+            objects = wait_for(client.list_key_ranges(prefix, boundaries))
     # A listing without the metadata, which is known to exist, says nothing about the chunks.
     versions = _make_version_table(objects) if metadata_name in objects else None
     pins, metadata = None, None

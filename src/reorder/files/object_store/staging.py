@@ -60,6 +60,10 @@ _checked_services: deque[Hashable] = deque(maxlen=16)
 """The service keys of the last stores that were found to check conditional writes."""
 
 
+class OutrankedUploadError(FileExistsError):
+    """A key has changed since its upload began, so S3 may ignore that upload. publish may be called again."""
+
+
 class _StagingStore(WrapperStore[Any]):
     """Writes through a client, which needs fewer round trips than the store."""
 
@@ -91,6 +95,7 @@ class ObjectStagingArea:
         self._initial_versions: dict[str, str] | None = None
         self._parent_keys: list[str] = []
         self._is_applied = False
+        self._retry_counts = count()
         self._unused_manifest_keys: set[str] = set()
         self._other_uploads: dict[str, str] = {}
         """By id, the key of each upload that the plan does not complete, although it writes that key."""
@@ -217,7 +222,7 @@ class ObjectStagingArea:
         reports = [json.decode(text, type=WriteReport) for text in task_results]
         uploads = {key: upload for report in reports for key, upload in report.uploads.items()}
         used_keys = {key for report in reports for key in report.manifest_keys}
-        for retry_count in count():
+        for retry_count in self._retry_counts:
             self._lock = replace(self._lock, retry_count=retry_count)
             lock_and_plan = partial(self._lock_and_plan, replaced, validate, reports, uploads)
             result, has_uploads = wait_for_both(lock_and_plan, self._confirm_uploads(uploads))
@@ -327,6 +332,10 @@ class ObjectStagingArea:
             key for key in removals | written if not any(is_at_or_below(key, prefix) for prefix in replaced)
         ]
         versions = old_versions | wait_for(publication.read_versions(client, unlisted_keys))
+        for key, version in (item for report in reports for item in report.old_versions.items()):
+            if versions.get(key) != version:
+                publication.settle_for_owner(client, self._lock)
+                raise OutrankedUploadError(*make_conflict_error(client.get_url(key)).args)
         copied, digests = list(written - uploads.keys()), self._staging_store.digests
         staged_keys = {key: join_key(self.staged.path, key) for key in copied}
         return objects, Plan(

@@ -79,6 +79,8 @@ class StoreClient:
 
     is_writable_by_tasks = False
     has_uploads = False
+    has_range_listings = False
+    """Whether list_key_ranges uses its boundaries."""
     has_server_copies = False
     """Whether copy_object is one request, which fails once its source is gone."""
     has_unique_versions = False
@@ -149,6 +151,10 @@ class StoreClient:
         return {
             key.removeprefix(prefix): ObjectInfo(None, "") async for key in self.store.list_prefix(prefix)
         }
+
+    async def list_key_ranges(self, prefix: str, boundaries: Sequence[str]) -> dict[str, ObjectInfo]:
+        """Like list_objects, with concurrent requests for the ranges between the names in boundaries."""
+        return await self.list_objects(prefix)
 
     async def list_names(self, prefix: str) -> list[str]:
         """Return the names of the objects and prefixes that are directly below prefix."""

@@ -15,6 +15,7 @@ from reorder.files.object_store.event_loop import (
     run_concurrently,
     wait_for,
 )
+from reorder.files.object_store.publication import read_versions
 from reorder.files.object_store.snapshots import MAX_BYTES_IN_FLIGHT
 from reorder.files.object_store.store_client import StoreClient, Upload
 from reorder.primitives.execution import send_result
@@ -30,6 +31,8 @@ class WriteReport(Struct):
     removed: list[str] = field(default_factory=list)
     uploads: dict[str, Upload] = field(default_factory=dict)
     manifest_keys: list[str] = field(default_factory=list)
+    old_versions: dict[str, str | None] = field(default_factory=dict)
+    """With reads_versions, that of each key in uploads before its upload began. None if it was absent."""
 
 
 class _RequestWindow:
@@ -114,11 +117,18 @@ class UploadWriter(NamedTuple):
     client: StoreClient
     manifest_prefix: str
     prefix: str
+    reads_versions: bool = False
+    """For an update of an array. S3 may ignore an upload whose key was written after the upload began."""
 
     def write_files(self, writes: Iterable[FileWrite]) -> None:
         client, report = self.client, WriteReport()
         beginnings: dict[str, Future[Upload]] = {}
         part_tags: dict[str, list[str]] = {}
+
+        def begin_upload(key: str) -> Upload:
+            if self.reads_versions:
+                report.old_versions[key] = wait_for(read_versions(client, [key])).get(key)
+            return wait_for(client.begin_upload(key))
 
         def send_part(key: str, index: int, views: list[memoryview]) -> None:
             part_tags[key][index] = client.upload_part(key, beginnings[key].result(), index + 1, views)
@@ -127,7 +137,7 @@ class UploadWriter(NamedTuple):
             window = _RequestWindow(pool)
             try:
                 for key, buffers in _separate_removals(self.prefix, writes, report):
-                    beginnings[key] = pool.submit(wait_for, client.begin_upload(key))
+                    beginnings[key] = pool.submit(begin_upload, key)
                     parts = _split_parts(_view_buffers(buffers))
                     part_tags[key] = [""] * len(parts)
                     for index, views in enumerate(parts):

@@ -7,6 +7,7 @@ import os
 import re
 import shutil
 import stat
+import struct
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -16,6 +17,8 @@ from pathlib import Path
 from reorder.durability import sync_path
 
 _MAX_THREAD_COUNT = 8
+_FS_IOC_FSGETXATTR = 0x801C581F
+_FS_XFLAG_PROJINHERIT = 0x200
 _ACL_ATTRIBUTES = ("system.posix_acl_access", "system.posix_acl_default", "system.nfs4_acl")
 
 
@@ -68,6 +71,20 @@ def get_mount_id(path: str) -> str:
         return str(re.findall(r"mnt_id:\s*(\d+)", Path(f"/proc/self/fdinfo/{descriptor}").read_text()))
     finally:
         os.close(descriptor)
+
+
+def get_quota_project(directory: str) -> int:
+    """Return the project id that directory gives its entries, or 0. No file of another can be moved there."""
+    with suppress(OSError):
+        descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            flags, project_id = struct.unpack(
+                "I8xI12x", fcntl.ioctl(descriptor, _FS_IOC_FSGETXATTR, bytes(28))
+            )
+        finally:
+            os.close(descriptor)
+        return int(project_id) if flags & _FS_XFLAG_PROJINHERIT else 0
+    return 0
 
 
 def copy_permissions(source: str, destination: str) -> None:

@@ -21,6 +21,7 @@ from reorder.durability import sync_path
 from reorder.files.owners import LOCK_IDLE_TIMEOUT, has_owner_ended, is_owner_name, make_owner_name
 from reorder.files.posix import renames
 from reorder.files.posix.filesystem import remove_tree
+from reorder.primitives.nfs import suppress_removal
 
 LOCK_SUFFIX = "publishing"
 _PLAN_NAME = "plan.json"
@@ -62,7 +63,7 @@ def acquire_lock(staging_directory: str, lock_path: str) -> None:
     """Rename staging_directory, which holds one directory with the name of its owner, to lock_path."""
     while True:
         try:
-            os.rename(staging_directory, lock_path)
+            renames.rename_path(staging_directory, lock_path)
             return
         except OSError as error:
             if error.errno not in (errno.ENOTEMPTY, errno.EEXIST):
@@ -71,7 +72,7 @@ def acquire_lock(staging_directory: str, lock_path: str) -> None:
 
 
 def is_locked(lock_path: str) -> bool:
-    with suppress(FileNotFoundError):
+    with suppress_removal():
         return os.path.isdir(lock_path) and bool(os.listdir(lock_path))
     return False
 
@@ -94,7 +95,7 @@ def wait_for_lock(lock_path: str, requires_plan: bool = False) -> None:
     With requires_plan, a writer that may still be waiting for other locks does not count.
     """
     while os.path.isdir(lock_path):
-        with suppress(FileNotFoundError):
+        with suppress_removal():
             if not (owners := os.listdir(lock_path)):
                 return
             directory = os.path.join(lock_path, owners[0])
@@ -130,7 +131,7 @@ def publish_renames(directory: str, steps: list[Rename]) -> None:
     if not is_one_rename:
         Path(f"{plan_path}.new").write_text(json.dumps([_PLAN_FORMAT, plan]))
         sync_path(f"{plan_path}.new")
-        os.rename(f"{plan_path}.new", plan_path)
+        renames.rename_path(f"{plan_path}.new", plan_path)
         for path in (Path(directory), *Path(directory).parents[:2]):
             sync_path(path)
     if len(steps) > 1:
@@ -166,7 +167,7 @@ def release_lock(directory: str) -> None:
     if (link := Path(directory, _LEADER_LINK_NAME)).is_symlink():
         wait_for_lock(os.path.normpath(Path(directory, link.readlink())), requires_plan=True)
     lock_path, owner_name = os.path.dirname(directory), make_owner_name()
-    os.rename(directory, directory := os.path.join(lock_path, owner_name))
+    renames.rename_path(directory, directory := os.path.join(lock_path, owner_name))
     plan_path = Path(directory, _PLAN_NAME)
     if plan_path.exists():
         plan_format, rows = json.loads(plan_path.read_text())
@@ -178,7 +179,7 @@ def release_lock(directory: str) -> None:
         with suppress(FileNotFoundError):
             _sync_destinations(directory, plan)
     # Removing the old files can take long, so it happens outside the lock.
-    os.rename(directory, discarded_path := lock_path.removesuffix(LOCK_SUFFIX) + owner_name)
+    renames.rename_path(directory, discarded_path := lock_path.removesuffix(LOCK_SUFFIX) + owner_name)
     with suppress(OSError):
         os.rmdir(lock_path)
     remove_tree(discarded_path)

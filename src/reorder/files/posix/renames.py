@@ -7,6 +7,7 @@ import errno
 import json
 import os
 import sys
+from contextlib import suppress
 
 _AT_FDCWD = -100
 _RENAME_EXCHANGE = 2
@@ -23,6 +24,21 @@ def exchange_paths(first: str, second: str) -> None:
         raise OSError(error_number, os.strerror(error_number), first, None, second)
 
 
+def rename_path(source: str, destination: str) -> None:
+    """Like os.rename. NFS can report an error for a rename that it has performed, and then retransmitted."""
+    inode = os.lstat(source).st_ino
+    try:
+        os.rename(source, destination)
+    except FileNotFoundError:
+        with suppress(OSError):
+            # This discards cached lookups, and fails if another program has taken over the plan.
+            for path in (source, destination):
+                os.close(os.open(os.path.dirname(path), os.O_RDONLY))
+            if os.lstat(destination).st_ino == inode:
+                return
+        raise
+
+
 def apply_renames(directory: str, renames: list[tuple[str | None, str]]) -> None:
     """Move each source, which is below directory, onto its destination. A source of None removes it.
 
@@ -32,7 +48,7 @@ def apply_renames(directory: str, renames: list[tuple[str | None, str]]) -> None
         if index % _HEARTBEAT_RENAME_COUNT == 0:
             os.utime(directory)
         if source is not None and not (os.path.isdir(source) and os.path.lexists(destination)):
-            os.rename(source, destination)
+            rename_path(source, destination)
             continue
         if source is not None:
             try:
@@ -41,9 +57,9 @@ def apply_renames(directory: str, renames: list[tuple[str | None, str]]) -> None
             except OSError as error:
                 if error.errno not in (errno.EINVAL, errno.ENOSYS, errno.EOPNOTSUPP):
                     raise
-        os.rename(destination, f"{directory}/previous-{os.urandom(8).hex()}")
+        rename_path(destination, f"{directory}/previous-{os.urandom(8).hex()}")
         if source is not None:
-            os.rename(source, destination)
+            rename_path(source, destination)
 
 
 if __name__ == "__main__":

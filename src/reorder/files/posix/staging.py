@@ -1,7 +1,7 @@
 """Builds the new files of a target in a staging directory, and moves them into the target as one update.
 
 An attempt to write the target NAME owns .NAME.reorder-OWNER/OWNER beside it, or .reorder-OWNER/OWNER inside a
-directory that cannot be renamed, such as a mount point:
+directory that cannot be renamed, such as a mount point or the root of a project quota:
 
     temporary/  files that are still being written
     staged      the new file, or the new and changed files of a directory. An empty file marks a removal
@@ -28,7 +28,14 @@ from reorder.errors import ClusterError
 from reorder.files.chunk_files import FileWrite, make_conflict_error
 from reorder.files.owners import STAGING_IDLE_TIMEOUT, make_owner_name
 from reorder.files.posix.descriptors import reopen_temporary_files
-from reorder.files.posix.filesystem import copy_inner_permissions, copy_permissions, get_mount_id, remove_tree
+from reorder.files.posix.filesystem import (
+    copy_inner_permissions,
+    copy_permissions,
+    get_mount_id,
+    get_quota_project,
+    remove_tree,
+)
+from reorder.files.posix.fingerprints import read_status
 from reorder.files.posix.publication import (
     LOCK_SUFFIX,
     Rename,
@@ -40,11 +47,14 @@ from reorder.files.posix.publication import (
     release_lock,
     wait_for_lock,
 )
+from reorder.files.posix.renames import rename_path
 from reorder.files.zarr_keys import STAGING_PREFIX, get_publication_rank, is_foreign_entry
+from reorder.primitives.nfs import revalidate_directories
 
 _MAX_NAME_BYTES = 128
 _WRITE_BUFFER_BYTES = 1 << 18
 _COMMIT_POLL_SECONDS = 0.05
+_MAX_REMOVAL_ATTEMPTS = 5
 
 _retained_directories: set[str] = set()
 """The staging directories of interrupted writes whose launches have not committed."""
@@ -54,7 +64,8 @@ class StagedFileWriter(NamedTuple):
     """See chunk_files.FileWriter.
 
     An open descriptor would follow its file through publication, so a file enters directory only once it is
-    complete. Publication begins by renaming both directories, and that rename then fails.
+    complete. Publication begins by removing temporary_directory, and that rename then fails. Renaming the
+    directories would not suffice, because another NFS client reaches them by its cached handles.
     """
 
     directory: str
@@ -77,7 +88,7 @@ class StagedFileWriter(NamedTuple):
             with suppress(FileExistsError):
                 os.mkdir(f"{self.directory}/{subdirectory}")
         for temporary_path, name in names.items():
-            os.rename(temporary_path, f"{self.directory}/{name}")
+            rename_path(temporary_path, f"{self.directory}/{name}")
         for subdirectory in ("", *subdirectories):
             sync_path(f"{self.directory}/{subdirectory}")
 
@@ -87,7 +98,9 @@ class Attempt:
 
     def __init__(self, target: str) -> None:
         self.target = target
-        self._is_inside = os.path.isdir(target) and not _is_renamable(target)
+        self._is_inside = os.path.isdir(target) and not (
+            _is_renamable(target) and get_quota_project(target) == get_quota_project(os.path.dirname(target))
+        )
         prefix = _get_prefixes(target)[self._is_inside]
         self._owner_name = make_owner_name()
         self._staging_directory = prefix + self._owner_name
@@ -147,9 +160,13 @@ class Attempt:
     ) -> list[Rename]:
         if not os.path.isdir(self.temporary_directory):
             raise FileNotFoundError(f"the staging directory of {self.target} was removed during the write")
+        for _ in range(_MAX_REMOVAL_ATTEMPTS):  # A late task may be adding files.
+            if os.path.isdir(self.temporary_directory):
+                remove_tree(self.temporary_directory)
         for path in replaced:
             copy_inner_permissions(os.path.join(self.target, path), os.path.join(self.staged_path, path))
         self._exclude_writers(node_paths)
+        revalidate_directories(self._iterate_updated_directories(replaced))
         if _get_identity(self.target) != self._target_identity:
             raise make_conflict_error(self.target)
         if validate is not None:
@@ -163,6 +180,14 @@ class Attempt:
                 copy_permissions(destination, source)
         return steps
 
+    def _iterate_updated_directories(self, replaced: Collection[str]) -> Iterator[str]:
+        """Yield the directories of the target whose entries decide the conflicts and the plan."""
+        for directory, subdirectory_names, _ in os.walk(self.staged_path):
+            path = directory.removeprefix(self.staged_path).lstrip("/")
+            yield os.path.join(self.target, path)
+            if path in replaced:
+                subdirectory_names.clear()
+
     def _exclude_writers(self, node_paths: Collection[str]) -> None:
         """Each writer takes its lock before it looks for the other's, and the inner one yields."""
         lock_paths = _list_lock_paths(self.target)
@@ -171,14 +196,14 @@ class Attempt:
         while True:
             os.utime(self._directory)
             acquire_lock(self._staging_directory, self._lock_path)
+            _revalidate_locks(lock_paths)
             if (outer_path := next(filter(is_locked, lock_paths[:index]), None)) is None:
                 break
             os.renames(locked_directory, self._directory)
             wait_for_lock(outer_path)
         self._directory = locked_directory
         prefixes = [prefix for path in node_paths for prefix in _get_prefixes(f"{self.target}/{path}")]
-        for inner_path in (*lock_paths[index + 1 :], *(prefix + LOCK_SUFFIX for prefix in prefixes)):
-            wait_for_lock(inner_path)
+        _wait_for_locks([*lock_paths[index + 1 :], *(prefix + LOCK_SUFFIX for prefix in prefixes)])
 
     def _plan_renames(self, path: str, replaced: Collection[str]) -> Iterator[Rename]:
         source, destination = (
@@ -206,12 +231,16 @@ class Attempt:
 
     def _check_destinations(self, steps: list[Rename]) -> None:
         """Raise for a rename that would fail, while the target is still unchanged."""
-        mount_id = get_mount_id(self._directory)
+        mount_id, project_id = get_mount_id(self._directory), get_quota_project(self._directory)
         for parent in {os.path.dirname(destination) for _, destination in steps}:
             if not os.access(parent, os.W_OK, effective_ids=True):
                 raise PermissionError(errno.EACCES, "the directory is not writable", parent)
             if get_mount_id(parent) != mount_id:
                 raise OSError(errno.EXDEV, f"the directory is on another mount than {self.target}", parent)
+            if get_quota_project(parent) not in (0, project_id):
+                raise OSError(
+                    errno.EXDEV, f"the directory has another quota project than {self.target}", parent
+                )
         for _, destination in steps:
             if (
                 os.path.isdir(destination)
@@ -302,7 +331,7 @@ def _is_renamable(path: str) -> bool:
 
 def _get_identity(path: str) -> tuple[int, ...] | None:
     with suppress(FileNotFoundError):
-        status = os.stat(path)
+        status = read_status(path)
         return (status.st_ino,) if stat.S_ISDIR(status.st_mode) else (status.st_ino, status.st_mtime_ns)
     return None
 
@@ -322,10 +351,19 @@ def _list_lock_paths(*paths: str) -> list[str]:
     return [prefix + LOCK_SUFFIX for target in (*parents, *paths) for prefix in _get_prefixes(target)]
 
 
+def _revalidate_locks(lock_paths: Iterable[str]) -> None:
+    revalidate_directories(sorted(set(map(os.path.dirname, lock_paths))))
+
+
+def _wait_for_locks(lock_paths: Collection[str]) -> None:
+    _revalidate_locks(lock_paths)
+    for lock_path in lock_paths:
+        wait_for_lock(lock_path)
+
+
 def wait_for_publications(*paths: str) -> None:
     """Return once no update of one of paths, or of a store that contains it, is partly published."""
-    for lock_path in _list_lock_paths(*paths):
-        wait_for_lock(lock_path)
+    _wait_for_locks(_list_lock_paths(*paths))
 
 
 @contextmanager

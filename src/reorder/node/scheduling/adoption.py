@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.node.context import EpochContext
 from reorder.node.scheduling.checks import MIN_REUSED_PER_CHECK, ReuseCheck, choose_checked_units
 from reorder.node.scheduling.issue import IssueQueue
 from reorder.node.scheduling.launch import NodeLaunch, StageCost
@@ -22,10 +23,10 @@ from reorder.node.scheduling.task import (
     DETACHED_SECONDS,
     BlockTask,
     ProbeTask,
+    Task,
     find_block_task,
 )
 from reorder.protocol.block_bytes import copy_bytes
-from reorder.protocol.cluster import View
 from reorder.protocol.messages import TaskSummary
 from reorder.storage.interface import Buffer, StorageFullError, Store
 
@@ -41,6 +42,12 @@ class _TileAdoption(NamedTuple):
     """The matching units that run again."""
 
 
+def _has_moved_effects(task: Task, context: EpochContext) -> bool:
+    """Such a task has DETACHED_SECONDS to finish its tile, whose result then moves to the new primary."""
+    owner = find_block_task(task) if task.launch.command.side_effects else None
+    return owner is not None and context.view.shards[owner.shard].holders[:1] != (context.index,)
+
+
 class ResultAdopter:
     def __init__(self, store: Store, issue: IssueQueue, cache: KeptResults, table: TaskTable) -> None:
         self._store = store
@@ -52,9 +59,9 @@ class ResultAdopter:
         self._replay_sequences: set[int] = set()
         """Of the launches of this epoch to which a detached task has been linked."""
 
-    def begin_epoch(self, view: View) -> None:
+    def begin_epoch(self, context: EpochContext) -> None:
         """Decide how long each detached task may wait for its replay."""
-        driver = view.driver
+        view, driver = context.view, context.view.driver
         self._replay_sequences.clear()
         for task in self._issue.running.values():
             if task.state is not DETACHED:
@@ -63,7 +70,8 @@ class ResultAdopter:
                 task.set_state(STOPPING)
             elif task.launch.command.side_effects:
                 # An attached driver sends the replay once the former leases have expired, or StopEffects.
-                task.attempt.replay_timeout = inf if driver else DETACHED_SECONDS
+                awaits_replay = driver and not _has_moved_effects(task, context)
+                task.attempt.replay_timeout = inf if awaits_replay else DETACHED_SECONDS
             elif driver or view.has_detached_silent_driver:
                 task.attempt.replay_timeout = DETACHED_SECONDS if driver else REATTACH_TIMEOUT_SECONDS
         self._driver = driver or self._driver
@@ -71,7 +79,7 @@ class ResultAdopter:
     def link_detached_tasks(self, launch: NodeLaunch) -> None:
         """Let the tasks of earlier epochs that launch replays keep running."""
         for task in self._issue.running.values():
-            if task.state is DETACHED:
+            if task.state is DETACHED and not _has_moved_effects(task, launch.context):
                 for stage_index, stage in enumerate(launch.descriptor.stages):
                     if (
                         stage.outputs
@@ -148,6 +156,8 @@ class ResultAdopter:
         """Return whether task runs tiles that it could reuse. One block per executor always does."""
         launch, match_count = task.launch, int(np.count_nonzero(matches))
         if not (cached.has_launch_failed and task.stage.per_tile and match_count):
+            return False
+        if launch.command.side_effects:  # It adopts only its own results, and a mismatch repeats effects.
             return False
         launch.checked_count += 1
         is_cheap = MIN_REUSED_PER_CHECK <= match_count < len(matches)

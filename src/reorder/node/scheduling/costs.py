@@ -5,6 +5,8 @@ Each costs time in proportion to the task's bytes and tiles, so each applies onl
 byte and per tile. A fast task pays for none of them.
 """
 
+from math import prod
+
 from reorder.executor.messages import TaskResult, TaskStatus
 from reorder.node.scheduling.launch import StageCost
 from reorder.node.scheduling.states import RUNNING
@@ -13,8 +15,10 @@ from reorder.node.scheduling.task import (
     BlockTask,
     Subtask,
 )
-from reorder.primitives.expressions import Source, iterate_leaves
+from reorder.primitives.expressions import Source, collect_source_reads, iterate_leaves
+from reorder.primitives.scratch_arrays import reads_scratch
 from reorder.primitives.stage import Stage, group_reads
+from reorder.protocol.grid import get_region_shape
 
 MIN_KEYED_SECONDS = 0.1
 MIN_SPLIT_SECONDS = 0.5
@@ -37,6 +41,8 @@ SECONDS_PER_BYTE = 1e-8
 """One transfer between hosts, or about 20 times a hash and a copy."""
 SECONDS_PER_KEY = 3e-4
 """About 10 times what the input key of a tile takes."""
+MIN_SCRATCH_READ_RATIO = 8
+"""A built-in block may run on a peer if it reads this many times more from scratch than that would move."""
 
 
 def count_moved_bytes(stage: Stage, block: int) -> int:
@@ -44,6 +50,18 @@ def count_moved_bytes(stage: Stage, block: int) -> int:
     parts = [*group_reads(stage.get_block_reads(block)).values()]
     parts += [(output.version, output.version.get_block_region(block)) for output in stage.outputs]
     return sum(version.get_region_nbytes(region) for version, region in parts)
+
+
+def _is_scratch_reduction(task: BlockTask) -> bool:
+    """Return whether nearly all bytes of task come from scratch, which every node reads at the same cost."""
+    stage, tile_ranges = task.stage, task.stage.loop.get_tile_ranges(task.block)
+    read_bytes = sum(
+        prod(get_region_shape(region)) * source.dtype.itemsize
+        for item in stage.operands
+        if reads_scratch(item.expression)
+        for source, region in collect_source_reads(item.expression, item.get_region(stage.loop, tile_ranges))
+    )
+    return read_bytes > 0 and read_bytes >= MIN_SCRATCH_READ_RATIO * count_moved_bytes(stage, task.block)
 
 
 def get_overhead_seconds(task: BlockTask) -> float:
@@ -96,7 +114,7 @@ def record_block_cost(task: BlockTask, result: TaskResult, now: float) -> None:
     """Let the other blocks of the stage know what the tiles of a slow block have taken."""
     is_stopped = result.status == TaskStatus.STOPPED
     tile_count = get_tile_rank(task.stage.loop, task.block, result.tile) if is_stopped else task.tile_count
-    if task.stage.per_tile and tile_count:
+    if tile_count and (task.stage.per_tile or _is_scratch_reduction(task)):
         task.launch.costs[task.key[1]] = _estimate_cost(task, tile_count, now)
 
 
@@ -142,10 +160,10 @@ def choose_subtask_size(task: BlockTask, cost: StageCost, queued_tile_count: int
     return max(1, int(min(task.tile_count, seconds / max(cost.tile_seconds, 1e-9))))
 
 
-def exceeds_transfer_seconds(subtask: Subtask, cost: StageCost) -> bool:
-    """Return whether subtask runs for longer than its transfer to another node takes."""
-    nbytes = count_moved_bytes(subtask.stage, subtask.block) + len(subtask.launch.command.descriptor)
-    return subtask.tile_count * cost.tile_seconds >= max(
+def exceeds_transfer_seconds(task: BlockTask | Subtask, cost: StageCost) -> bool:
+    """Return whether task runs for longer than its transfer to another node takes."""
+    nbytes = count_moved_bytes(task.stage, task.block) + len(task.launch.command.descriptor)
+    return task.tile_count * cost.tile_seconds >= max(
         nbytes * SECONDS_PER_BYTE, SUBTASK_SECONDS / SETUP_FACTOR
     )
 

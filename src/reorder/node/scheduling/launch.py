@@ -52,7 +52,7 @@ class NodeLaunch:
         self.limit: TaskKey | None = None
         """Tasks that start after this key are cancelled."""
         self.costs: dict[int, StageCost] = {}
-        """By stage index: the latest measurement of a per-tile stage that has proved slow."""
+        """By stage index: the latest measurement of a slow stage that is per-tile or reduces scratch."""
         self.checked_count = 0
         """Blocks that have found results of a failed launch. The first ones check a tile."""
         self.scratch_bytes: dict[int, int] = {}

@@ -59,7 +59,7 @@ class ResultSender:
         self._requests[peer] = request
         for task in self._issue.running.values():
             if task.is_cancelled and (owner := find_block_task(task)) and owner.shard in request.shards:
-                if task.state is DETACHED:
+                if task.state is DETACHED and not task.launch.command.side_effects:  # See ResultAdopter.
                     task.set_state(STOPPING)
                 self._stopping_tasks.append(task)
 

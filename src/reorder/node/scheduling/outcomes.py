@@ -27,7 +27,7 @@ def is_error(result: TaskResult) -> bool:
 
 def find_result_fault(task: Task, result: TaskResult) -> TaskFault | None:
     if result.status == TaskStatus.EXCEPTION and not result.failures:
-        return TaskFault((*task.key[:2], result.tile), FaultKind.EXCEPTION, result.detail)
+        return TaskFault((*task.key[:2], result.tile), FaultKind.EXCEPTION, result.detail, result.full_detail)
     if result.status == TaskStatus.PREMATURE_READ:
         return TaskFault(task.key, FaultKind.PREMATURE_READ, b"")
     return None

@@ -97,6 +97,8 @@ from reorder.storage.interface import StorageFullError, Store
 ADMITTED_TASKS_PER_EXECUTOR = 64
 READY_TASKS_PER_EXECUTOR = 2
 """Admission pauses at this many, because no task is issued while thousands are admitted."""
+REFILL_TIMEOUT = 300.0
+"""For one block. A block of 64 MB takes about a minute if 128 executors share a link of 160 MB/s."""
 RELEASE_TASKS_PER_TICK = 2048
 """No other limit applies to them, and the node sends no heartbeat while it admits tasks."""
 FETCH_FRACTION = 0.25
@@ -142,7 +144,7 @@ class Scheduler:
         self._context, self._resolver, self._squash_count = context, resolver, 0
         self._cache.begin_epoch(context.view)
         self._finished.begin_epoch()
-        self._adopter.begin_epoch(context.view)
+        self._adopter.begin_epoch(context)
         self._barrier_sequences.clear()
         exchange = self._exchange = BufferExchange(context)
         self._table.begin_epoch(context, exchange)
@@ -436,6 +438,7 @@ class Scheduler:
         for slot, task in self.issue.running.items():
             if isinstance(task, BlockTask) and task.state is RUNNING:
                 self._monitor_block(slot, task, tick.now)
+        self._end_hung_refill(tick.now)
         self._cache.handle_tick(tick.now)
         if table.tasks:
             self._owner.handle_tick()
@@ -445,6 +448,14 @@ class Scheduler:
                 next_task = table.backlog.get_next_task()
                 if next_task is not None and all(next_task < task for task in table.tasks):
                     self._admit_task(next_task)
+
+    def _end_hung_refill(self, now: float) -> None:
+        """Every launch waits for a refill, also one that does not need its blocks."""
+        for task in self.issue.running.values():
+            is_refill = task.launch.command.is_refill and task.state is RUNNING
+            if is_refill and now - task.attempt.start_time >= REFILL_TIMEOUT:
+                detail = f"the read of one block exceeded {REFILL_TIMEOUT=} s".encode()
+                self._table.fail_task(task, TaskFault(task.key, FaultKind.DATA_LOST, detail))
 
     def _monitor_block(self, slot: int, task: BlockTask, now: float) -> None:
         if not task.attempt.is_splitting and costs.needs_split(task, now):

@@ -1,5 +1,6 @@
 """Moves subtasks of slow blocks from a node whose executors are all busy to idle ones.
 
+A built-in stage has no subtasks. Its blocks move whole, and only if it reduces an array in scratch.
 A node offers work to a fixed set of peers, so that its connections stay few in a large cluster. A thief
 leases the outputs and names nothing. A lost grant or result ends the epoch, and with it every grant.
 A task whose executor has crashed moves in the same way, but to a node that the primary chooses.
@@ -108,17 +109,17 @@ class WorkOwner:
         if not self._unoffered_peers or not (tasks := self._find_waiting_blocks()):
             return
         seconds = self._estimate_waiting_seconds(tasks)
-        if seconds >= costs.get_min_split_seconds(tasks[0]) and self._plan_subtask(tasks) is not None:
+        if seconds >= costs.get_min_split_seconds(tasks[0]) and self._plan_grant(tasks) is not None:
             while self._unoffered_peers:
                 self._context.network.send(self._unoffered_peers.popitem()[0], WorkOffer(self._context.epoch))
 
     def handle_request(self, peer: str, squash_count: int) -> None:
         context, tasks = self._context, self._find_waiting_blocks()
-        if not tasks or (subtask := self._open_subtask(tasks)) is None:
+        if not tasks or (task := self._open_grant(tasks)) is None:
             self._unoffered_peers[peer] = None
             context.network.send(peer, WorkRefusal(context.epoch))
             return
-        self.grant_task(peer, subtask, squash_count, is_requested=True)
+        self.grant_task(peer, task, squash_count, is_requested=True)
 
     def grant_task(self, peer: str, task: GrantedTask, squash_count: int, is_requested: bool) -> None:
         """Have peer run task, whose outputs must be allocated."""
@@ -193,7 +194,7 @@ class WorkOwner:
             and isinstance(task, BlockTask)
             and task.state is READY
             and not task.launch.command.side_effects
-            and can_split_block(task.stage, task.tile_count)
+            and (not task.stage.per_tile or can_split_block(task.stage, task.tile_count))
         ]
 
     def _estimate_waiting_seconds(self, tasks: list[BlockTask]) -> float:
@@ -203,41 +204,44 @@ class WorkOwner:
             for task in tasks
         )
 
-    def _plan_subtask(self, tasks: list[BlockTask]) -> Subtask | None:
-        """Return the next subtask of the waiting tasks, if a peer would deliver it before this node could.
+    def _plan_grant(self, tasks: list[BlockTask]) -> GrantedTask | None:
+        """Return the next part of the waiting tasks, if a peer would deliver it before this node could.
 
         A queue on the link that is longer than one running time adds no throughput. Refusing it bounds the
         loss if the estimate of the running time is too high.
         """
-        task = min(tasks)
-        cost = task.launch.costs[task.key[1]]
-        subtask = (self._table.splits.get(task) or SplitBlock(task)).plan_subtask(cost)
-        seconds = subtask.expected_seconds
+        oldest = min(tasks)
+        cost = oldest.launch.costs[oldest.key[1]]
+        task: GrantedTask = oldest
+        if oldest.stage.per_tile:
+            task = (self._table.splits.get(oldest) or SplitBlock(oldest)).plan_subtask(cost)
+        seconds = task.tile_count * cost.tile_seconds
         other_seconds = self._estimate_waiting_seconds(tasks) - seconds
         # The running tasks are assumed to be half finished.
         start_delay = seconds / 2 + other_seconds / self._context.member.executor_count
         is_faster = (
-            costs.exceeds_transfer_seconds(subtask, cost)
+            costs.exceeds_transfer_seconds(task, cost)
             and self.link.estimate_seconds() <= seconds
-            and self.link.estimate_seconds(costs.count_moved_bytes(subtask.stage, subtask.block))
-            <= start_delay
+            and self.link.estimate_seconds(costs.count_moved_bytes(task.stage, task.block)) <= start_delay
         )
-        return subtask if is_faster else None
+        return task if is_faster else None
 
-    def _open_subtask(self, tasks: list[BlockTask]) -> Subtask | None:
-        if (subtask := self._plan_subtask(tasks)) is None:
+    def _open_grant(self, tasks: list[BlockTask]) -> GrantedTask | None:
+        if (task := self._plan_grant(tasks)) is None:
             return None
-        task = subtask.parent
+        block_task = task.parent if isinstance(task, Subtask) else task
         try:
-            subtask.allocate_outputs()
-            split = self._table.split_block(task)
+            task.allocate_outputs()
+            if isinstance(task, Subtask):
+                self._table.split_block(block_task)
         except StorageFullError:
-            subtask.release_buffers()
             task.release_buffers()
+            block_task.release_buffers()
             return None
-        self._issue.remove_task(task)
-        self._table.open_subtask(split, subtask)
-        return subtask
+        self._issue.remove_task(block_task)
+        if isinstance(task, Subtask):
+            self._table.open_subtask(self._table.splits[block_task], task)
+        return task
 
 
 class WorkThief:

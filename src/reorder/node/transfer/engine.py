@@ -80,6 +80,9 @@ class TransferEngine:
             case RetryRepairs():
                 self.repair.retry_lost_blocks()
 
+    def close_peer_pulls(self, peer: str) -> None:
+        self._server.close_peer_pulls(peer)
+
     def handle_tick(self, now: float, is_repair_stalled: bool) -> None:
         self.repair.handle_tick(now)
         self._replicator.handle_tick(now, is_repair_stalled)

@@ -9,6 +9,7 @@ from reorder.node.transfer.waiting import BlockWaiters
 from reorder.protocol import bulk
 from reorder.protocol.block_bytes import select_bytes
 from reorder.protocol.grid import get_region_shape
+from reorder.protocol.identifiers import RequestId
 from reorder.protocol.messages import InlinePart, Lease, Missing, Pull, Release, SharedBlock
 from reorder.storage.interface import Buffer
 from reorder.storage.page_checksums import BlockPart
@@ -82,6 +83,11 @@ class BlockServer:
         self._close_pull(request)
         if corrupt_path is not None:
             self._context.discard_corrupt_segment(corrupt_path)
+
+    def close_peer_pulls(self, peer: str) -> None:
+        for name, request_id in list(self._open_pulls):
+            if name == peer:
+                self.handle_release(peer, Release(self._context.epoch, RequestId(request_id)))
 
     def close(self) -> None:
         """End every lease. The store must already carry the new epoch, which is how readers notice."""

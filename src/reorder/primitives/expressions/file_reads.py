@@ -1,6 +1,7 @@
 """Relates the regions of an expression to the chunks of the files that it reads."""
 
 from bisect import bisect_left, bisect_right
+from functools import lru_cache
 from itertools import chain, islice, pairwise, product
 from math import prod
 
@@ -14,6 +15,7 @@ from reorder.primitives.expressions.leaf_nodes import Source
 from reorder.primitives.expressions.nodes import Expression
 from reorder.primitives.expressions.selection_nodes import Gather, Reshape, Strided, Take
 from reorder.primitives.expressions.traversal import has_source, is_kernel, iterate_nodes
+from reorder.primitives.regions import find_cell_indices
 from reorder.primitives.scratch_layout import get_read_units
 from reorder.primitives.tiling import (
     get_max_chunk,
@@ -127,9 +129,9 @@ def get_read_grid(expression: Expression) -> Grid:
         axis = expression.axis
         return (*grid[:axis], _take_chunks(grid[axis], expression.indices), *grid[axis + 1 :])
     if type(expression) is Gather:
-        first, cell_size = expression.axes[0], get_tile_elements(grid[axis] for axis in expression.axes)
+        first, cells = expression.axes[0], tuple([grid[axis] for axis in expression.axes])
         kept = [chunks for axis, chunks in enumerate(grid) if axis not in expression.axes]
-        return (*kept[:first], make_regular_chunks(shape[first], cell_size), *kept[first:])
+        return (*kept[:first], _gather_chunks(cells, expression.points), *kept[first:])
     return grid
 
 
@@ -205,6 +207,18 @@ def _take_chunks(chunks: Chunks, index_bytes: bytes) -> Chunks:
         return make_regular_chunks(len(cells), limit)
     starts = np.flatnonzero(np.diff(sizes, prepend=0))
     return tuple(zip(sizes[starts].tolist(), np.diff(starts, append=len(sizes)).tolist(), strict=True))
+
+
+@lru_cache(maxsize=16)
+def _gather_chunks(cells: Grid, point_bytes: bytes) -> Chunks:
+    """Return one chunk per cell if the points are sorted by cell, and otherwise chunks of a cell's size."""
+    points, cell_size = np.frombuffer(point_bytes, np.int64).reshape(len(cells), -1), get_tile_elements(cells)
+    cell_indices = find_cell_indices(cells, points)
+    if (np.diff(cell_indices) >= 0).all():
+        counts = np.unique(cell_indices, return_counts=True)[1]
+        if counts.max() <= cell_size:
+            return encode_chunks(counts.tolist())
+    return make_regular_chunks(len(cell_indices), cell_size)
 
 
 def get_read_amplification(expression: Expression, blocks: Grid) -> float:

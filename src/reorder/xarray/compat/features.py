@@ -29,6 +29,7 @@ FEATURES = (
     Feature(f"{_PACKAGE}.indexing", "idxmax and idxmin"),
     Feature(f"{_PACKAGE}.locks", "releasing file locks after Ctrl-C"),
     Feature(f"{_PACKAGE}.other_managers", "combining with Dask arrays"),
+    Feature(f"{_PACKAGE}.published_arrays", "selections in a read-only client"),
     Feature(f"{_PACKAGE}.rolling", "rolling"),
     Feature(f"{_PACKAGE}.series", "interp, ffill, bfill, polyfit and quantile"),
     Feature(f"{_PACKAGE}.strings", "str.partition and str.split"),

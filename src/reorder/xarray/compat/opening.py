@@ -12,10 +12,11 @@ from xarray.backends import CachingFileManager, api, plugins
 from xarray.backends import zarr as zarr_backend
 from xarray.backends.common import _find_absolute_paths
 from xarray.namedarray.parallelcompat import guess_chunkmanager
-from zarr.storage import LocalStore
+from zarr.storage import LocalStore, StorePath
 
 from reorder.array.core.array import Array
 from reorder.driver.frontend.session import get_session
+from reorder.files.cached_stores import ValidatedCacheStore
 from reorder.files.dataset_headers import load_scalars
 from reorder.files.locations import complete_storage_options, is_remote_url, join_key, resolve_location
 from reorder.files.netcdf3_header import check_file_length
@@ -153,6 +154,9 @@ def open_zarr_group(
         wait_for_writers(location, join_key(node_path, (group or "").strip("/")))
         if isinstance(store, str | os.PathLike) and isinstance(location, str) and _is_url_like(store):
             store, storage_options = LocalStore(location, read_only=options["mode"] == "r"), None
+        elif isinstance(location, ValidatedCacheStore) and options["mode"] == "r":
+            store, storage_options = location.with_read_only(True), None
+            store = StorePath(store, node_path) if node_path else store
     if is_remote_url(store):
         storage_options = complete_storage_options(store, storage_options) or None
     return original(store=store, group=group, storage_options=storage_options, **options)

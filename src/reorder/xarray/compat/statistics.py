@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
+from math import prod
 from typing import Any
 
 import numpy as np
@@ -13,7 +14,9 @@ from xarray.core.options import OPTIONS
 from xarray.core.utils import parse_dims_as_set
 
 from reorder.array.core.array import Array
+from reorder.array.elementwise.functions import apply_numpy_elementwise
 from reorder.array.reductions.covariance import covary_valid_elements
+from reorder.array.reductions.exact_means import SHORT_BITS, divide_and_round, get_high_part, get_low_part
 from reorder.array.reductions.functions import average_valid_elements
 from reorder.xarray.compat.patching import Original, Patch
 from reorder.xarray.objects import is_distributed
@@ -23,12 +26,36 @@ def average_weighted(original: Original, weighted: Any, da: Any, dim: Any = None
     weights = weighted.weights
     if type(da.variable._data) is Array and da.dtype.kind == "f" and weights.dtype.kind in "biu":
         weights = weights.astype(np.result_type(da.dtype, int if weights.dtype == bool else weights.dtype))
-    if not _can_reduce_together(da, weights, allows_integers=True):
+    if not _are_plain_numbers(da, weights, allows_integers=True):
         return original(weighted, da, dim, skipna)
+    if not set(weights.dims) <= set(da.dims):
+        return _average_by_products(da, weights, dim, skipna)
     join: Any = "exact" if OPTIONS["arithmetic_join"] == "exact" else "inner"
     reduce = partial(average_valid_elements, skips_nan=bool(skipna or skipna is None))
     mean = _reduce_together(reduce, xr.align(da, weights, join=join, copy=False), dim)
     return original(weighted, da, dim, skipna) if mean is None else mean
+
+
+def _average_by_products(data: Any, weights: Any, dim: Any, skipna: Any) -> Any:
+    """Like xarray's quotient of two matrix products, but exact for a constant series."""
+    is_promoted = skipna and data.dtype.kind in "iu"  # By xarray's fillna(0.0).
+    dtype = np.result_type(np.float64 if is_promoted else data.dtype, weights.dtype)
+    weights = weights.astype(np.float64)
+    parts = [data]
+    if data.dtype.itemsize * 8 > SHORT_BITS and data.dtype.char != "f":
+        parts = [
+            data.copy(deep=False, data=apply_numpy_elementwise(function, data.data))
+            for function in (get_high_part, get_low_part)
+        ]
+    weight_sums = Weighted._reduce(data.notnull(), weights, dim, skipna=False)
+    sizes = {**weights.sizes, **data.sizes}
+    term_count = prod(size for name, size in sizes.items() if name not in weight_sums.dims)
+    mean: Any = None
+    for part in parts:
+        sums = Weighted._reduce(part, weights, dim, skipna if part is parts[0] else False)
+        array = apply_numpy_elementwise(divide_and_round, sums.data, weight_sums.data, term_count=term_count)
+        mean = sums.copy(deep=False, data=array if mean is None else mean.data + array)
+    return mean.astype(dtype, copy=False)
 
 
 def compute_covariance(
@@ -69,8 +96,12 @@ def compute_covariance(
     return original(*widened, None, dim, ddof, method).astype(template.dtype, copy=False)
 
 
-def _can_reduce_together(data: Any, other: Any, allows_integers: bool = False) -> bool:
-    """Return whether both are plain floating-point arrays, and data is an Array with every dimension.
+def _can_reduce_together(data: Any, other: Any) -> bool:
+    return _are_plain_numbers(data, other) and set(other.dims) <= set(data.dims)
+
+
+def _are_plain_numbers(data: Any, other: Any, allows_integers: bool = False) -> bool:
+    """Return whether both are plain floating-point arrays, and data is an Array.
 
     With allows_integers, data may also have an integer dtype.
     """
@@ -80,7 +111,6 @@ def _can_reduce_together(data: Any, other: Any, allows_integers: bool = False) -
         and (type(other_array) in (Array, np.ndarray) or isinstance(other_array, ExplicitlyIndexed))
         and (data.dtype.char in "fd" or (allows_integers and data.dtype.kind in "iu"))
         and other.dtype.char in "fd"
-        and set(other.dims) <= set(data.dims)
     )
 
 
@@ -100,4 +130,4 @@ PATCHES = [
     Patch(Weighted, "_weighted_mean", average_weighted),
     Patch(computation, "_cov_corr", compute_covariance),
 ]
-PRIVATE_ATTRIBUTES = ["xarray:Variable._data"]
+PRIVATE_ATTRIBUTES = ["xarray:Variable._data", "xarray.computation.weighted:Weighted._reduce"]

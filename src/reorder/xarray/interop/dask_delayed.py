@@ -42,6 +42,10 @@ from reorder.xarray.interop.mutation_check import MutationCheck
 MIN_SHARED_BYTES = 1 << 16
 """A value of this size that several calls take is sent once per level, instead of once per call."""
 _NOTE_PREFIX = "Raised by the delayed call "
+_REPETITION_ADVICE = (
+    'Pass scheduler="threads". The calls are not repeated in the client, because they may have had external '
+    "effects, such as writing a file"
+)
 _LOCK_TYPES = (type(threading.Lock()), type(threading.RLock()), SerializableLock)
 _logger = logging.getLogger(__name__)
 
@@ -137,20 +141,29 @@ def compute_graph(local_scheduler: Original, expression: Any, keys: Any, **optio
             reason = str(error)
             break
         for tasks in reversed(level):
-            values[tasks[-1].key], aliases[tasks[-1].key] = results.pop().value
+            values[tasks[-1].key], aliases[tasks[-1].key], is_repeatable = results.pop().value
             # A chain with aliases stays pending, so that the client can repeat it on the originals.
-            for task in () if aliases[tasks[-1].key] else tasks:
+            for task in () if aliases[tasks[-1].key] and is_repeatable else tasks:
                 for key in pending.pop(task.key).dependencies:
                     use_counts[key] -= 1
                     if not use_counts[key]:
                         values.pop(key, None)
+                        aliases.pop(key, None)
     if reason:
         warnings.warn(
             f'{reason}, so the rest of the graph runs in the client. Pass scheduler="threads" to start there',
             RuntimeWarning,
             stacklevel=1,
         )
-        return local_scheduler({key: DataNode(key, values[key]) for key in values} | pending, keys)
+        copies = [("an argument", item) for key in aliases.keys() - pending.keys() for item in aliases[key]]
+        check = MutationCheck(copies, includes_library_objects=False)
+        result = local_scheduler({key: DataNode(key, values[key]) for key in values} | pending, keys)
+        if check.find_change():
+            raise RuntimeError(
+                "a delayed call has changed the copy of an argument that an earlier call has returned. "
+                f"{_REPETITION_ADVICE}"
+            )
+        return result
     return nested_get(keys, values)  # type: ignore[no-untyped-call]
 
 
@@ -228,7 +241,7 @@ def _map_chains(level: list[list[Any]], values: Graph, private_keys: set[Any], a
 
 
 def run_chain(shared_inputs: Graph, chain: Chain) -> Any:
-    """Return the result of the last task, and its aliases if the chain can be repeated."""
+    """Return the result of the last task, its aliases, and whether the chain can be repeated."""
     inputs, previous = shared_inputs | chain.inputs, Graph()
     is_confined = is_executor_confined()
     keys = {key for task in chain.tasks for key in task.dependencies if key in inputs}
@@ -250,17 +263,14 @@ def run_chain(shared_inputs: Graph, chain: Chain) -> Any:
     else:
         try:
             encode_result(result)
-            return UnlimitedResult((result, check.find_aliases(result) if is_confined else []))
+            return UnlimitedResult((result, check.find_aliases(result), is_confined))
         except Exception as error:
             reason = (
                 f"the result of the delayed call {_describe_call(task, arguments)} cannot be pickled: {error}"
             )
     if is_confined:
         raise _ClientRequiredError(reason)
-    raise RuntimeError(
-        f'{reason}. Pass scheduler="threads". The calls are not repeated in the client, because they may '
-        "have had external effects, such as writing a file"
-    )
+    raise RuntimeError(f"{reason}. {_REPETITION_ADVICE}")
 
 
 def _describe_call(task: Any, values: Graph) -> str:

@@ -15,6 +15,13 @@ import numpy as np
 import pandas as pd  # type: ignore[import-untyped]
 import xarray as xr
 from dask._task_spec import DataNode, GraphNode, Task, TaskRef
+from xarray.core.indexing import (
+    CopyOnWriteArray,
+    ExplicitlyIndexed,
+    MemoryCachedArray,
+    NumpyIndexingAdapter,
+    PandasIndexingAdapter,
+)
 
 from reorder.user_code.code_facts import analyze_code, read_cells
 from reorder.user_code.object_graph import SCALAR_TYPES, get_slots, is_generator
@@ -38,6 +45,7 @@ class MutationCheck:
     def __init__(self, roots: Iterable[tuple[str, Any]], includes_library_objects: bool) -> None:
         self._members: list[tuple[str, Callable[[], list[Any]], list[Any]]] = []
         self._digests: list[tuple[str, Any, str]] = []
+        self._lazy_variables: list[tuple[str, xr.Variable, Any]] = []
         visited: dict[int, Any] = {}
         self._objects = visited
         pending = list(roots)
@@ -46,6 +54,8 @@ class MutationCheck:
             if type(value) in SCALAR_TYPES or id(value) in visited:
                 continue
             visited[id(value)] = value
+            if isinstance(value, xr.Variable) and _is_lazy(value._data):
+                self._lazy_variables.append((label, value, _unwrap_data(value)))
             if type(value) is FunctionType:
                 readers = _iterate_variable_readers(value)
             elif reader := _get_member_reader(value):
@@ -82,7 +92,29 @@ class MutationCheck:
         for label, reader, members in self._members:
             if len(current := reader()) != len(members) or not all(map(is_, current, members)):
                 return label
+        for label, variable, lazy_array in self._lazy_variables:  # Loading a variable is no change.
+            if (values := _unwrap_data(variable)) is not lazy_array and _has_other_values(values, lazy_array):
+                return label
         return next((label for label, item, digest in self._digests if _compute_digest(item) != digest), None)
+
+
+def _unwrap_data(variable: xr.Variable) -> Any:
+    """Return the ndarray of a variable that is loaded or cached, or else its lazy array or its index."""
+    data: Any = variable._data
+    while type(data) in (CopyOnWriteArray, MemoryCachedArray, NumpyIndexingAdapter):
+        data = data.array
+    return data
+
+
+def _has_other_values(values: Any, lazy_array: Any) -> bool:
+    try:
+        return _compute_digest(np.asarray(values)) != _compute_digest(np.asarray(lazy_array))
+    except FileNotFoundError:  # The call has removed the file, so a read of the client's variable raises too.
+        return False
+
+
+def _is_lazy(data: Any) -> bool:
+    return isinstance(data, ExplicitlyIndexed) and not isinstance(data, PandasIndexingAdapter)
 
 
 def _get_owner(value: Any) -> Any:
@@ -139,8 +171,10 @@ def _get_member_reader(value: Any) -> Callable[[], list[Any]] | None:
     if isinstance(value, xr.DataArray):
         return lambda: [value.name, value.variable, *value.coords, *value.coords.variables.values()]
     if isinstance(value, xr.Variable):
-        is_loaded = isinstance(value._data, np.ndarray)  # Loading a variable is no change.
-        return lambda: [value.attrs, value._data if is_loaded else None]
+        is_loaded = isinstance(value._data, np.ndarray)
+        # Loading replaces a cached array by a view of it, which is no change.
+        cached = data if isinstance(data := _unwrap_data(value), np.ndarray) else None
+        return lambda: [value.attrs, value._data if is_loaded else cached]
     owner = value if isinstance(value, type | ModuleType) else type(value)
     module_name = owner.__name__ if isinstance(owner, ModuleType) else owner.__module__
     is_user_object = not is_installed_module(module_name) and module_name not in sys.builtin_module_names

@@ -1,0 +1,57 @@
+"""Predicts whether a result fills a node, which large blocks can do while the cluster has capacity.
+
+See journal/bugs/last-attempts-on-stops.md.
+"""
+
+from collections.abc import Iterable
+from functools import reduce
+from math import prod
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.primitives.tiling import get_max_chunk
+from reorder.protocol.cluster import View
+from reorder.protocol.grid import get_bounds
+from reorder.protocol.version import Version
+
+RESERVE_FRACTION = 0.05
+"""Of the storage of a node, for fetched fragments. At least one block is reserved, for fragmentation."""
+
+
+def _count_member_bytes(view: View, shard_bytes: NDArray[np.float64]) -> NDArray[np.float64]:
+    shards, members = np.array(
+        [(i, member) for i, item in enumerate(view.shards) for member in item.holders]
+    ).T
+    return np.bincount(members, shard_bytes[shards], len(view.members)).astype(np.float64)
+
+
+def _count_version_bytes(view: View, version: Version) -> NDArray[np.float64]:
+    """Return the bytes of all copies of version on each member."""
+    sizes = reduce(np.multiply.outer, [np.diff(get_bounds(chunks)) for chunks in version.blocks], np.ones(1))
+    blocks, shard_count = list(version.placement.get_all_blocks()), len(view.shards)
+    shards = [version.placement.get_shard(block) % shard_count for block in blocks]
+    shard_bytes = np.bincount(shards, sizes.ravel()[blocks] * version.dtype.itemsize, shard_count)
+    return _count_member_bytes(view, shard_bytes.astype(np.float64))
+
+
+def exceeds_node_storage(
+    view: View, result: Version, inputs: Iterable[Version], stored_bytes: int, is_rest_even: bool
+) -> bool:
+    """Return whether all copies of result and of stored_bytes, which include inputs, overfill a node.
+
+    Without is_rest_even, the data other than inputs counts as placed like result, as in a loop.
+    """
+    member_bytes = result_bytes = _count_version_bytes(view, result)
+    for version in inputs:
+        member_bytes, stored_bytes = (
+            member_bytes + _count_version_bytes(view, version),
+            stored_bytes - version.nbytes,
+        )
+    even_shares = _count_member_bytes(view, np.full(len(view.shards), 1 / len(view.shards)))
+    member_bytes = member_bytes + max(0, stored_bytes) * (
+        even_shares if is_rest_even else result_bytes / result.nbytes
+    )
+    limits = np.array([member.memory_bytes + member.disk_bytes for member in view.members])
+    block_bytes = prod(map(get_max_chunk, result.blocks)) * result.dtype.itemsize
+    return bool((member_bytes > limits - np.maximum(RESERVE_FRACTION * limits, block_bytes)).any())
