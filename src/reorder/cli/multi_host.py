@@ -16,13 +16,12 @@ from reorder.cli.foreground import stop_on_signal, wait_for_servers
 from reorder.coordinator.admin import get_status, replace_coordinator
 from reorder.coordinator.config import MARKER_DIRECTORY_NAME, MAX_COORDINATOR_COUNT, ClusterSettings
 from reorder.deploy.addresses import get_bind_host, get_interface_address
-from reorder.deploy.batch.schedulers import get_output, parse_clock, run_command
+from reorder.deploy.batch.allocation import poll_end_time
 from reorder.deploy.checkpointing import StandbyWriter, make_checkpoint_settings
 from reorder.deploy.directories import check_link_available, create_private_directory
 from reorder.deploy.host import NodeOptions, start_coordinator, start_nodes
 from reorder.deploy.launcher import Launcher
 from reorder.deploy.slurm import FORMATION_TIMEOUT_SECONDS, SlurmTask, join_rendezvous
-from reorder.errors import ClusterError
 from reorder.transport.address import parse_address
 from reorder.transport.credentials import (
     ConnectionInfo,
@@ -193,20 +192,6 @@ def run_coordinator(
         wait_for_servers(launcher)
 
 
-def _query_job_end_time(job_id: str) -> float | None:
-    """Before release 23.02, Slurm has no variable for it."""
-    now = time.time()
-    try:
-        text = get_output(run_command(["squeue", "--noheader", f"--jobs={job_id}", "--format=%A %L"]))
-    except ClusterError as error:
-        click.echo(f"No checkpoint will precede the wall time, which is unknown: {error}", err=True)
-        return None
-    # The id of a job array's last element also selects the other elements.
-    clocks = [line.split()[-1] for line in text.splitlines() if line.startswith(f"{job_id} ")]
-    seconds = parse_clock(clocks[0]) if clocks else None
-    return None if seconds is None else now + seconds
-
-
 @click.command("slurm")
 @options.connection_file_option
 @_count_option
@@ -234,9 +219,6 @@ def run_slurm_task(
     task = SlurmTask.read_environment(os.environ)
     advertised_host = get_interface_address(interface) if interface else socket.gethostname()
     checkpoint_settings = make_checkpoint_settings(checkpoint, checkpoint_interval, None)
-    job_end_time = task.job_end_time
-    if checkpoint and job_end_time is None and task.get_coordinator_indices():
-        job_end_time = _query_job_end_time(task.job_id)
     node_count = count * task.host_count
     settings = ClusterSettings(
         expected_node_count=node_count,
@@ -253,6 +235,9 @@ def run_slurm_task(
         ),
         ExitStack() as stack,
     ):
+        job_end_time = task.job_end_time
+        if checkpoint and task.get_coordinator_indices():
+            job_end_time = stack.enter_context(poll_end_time(task.job_id, path, job_end_time))
         for index in task.get_coordinator_indices():
             address = connection.coordinators[index]
             start_coordinator(launcher, f"coordinator-{index}", connection, address, settings, bootstrap=True)
