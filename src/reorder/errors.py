@@ -58,5 +58,9 @@ class SourceChangedError(OSError):
     """A file that a lazy array reads was modified or removed after its opening or its first read."""
 
 
+class WriteConflictError(FileExistsError):
+    """Another writer changed the target of a write, which was therefore discarded and can be repeated."""
+
+
 class CorruptSourceError(OSError):
     """A file that a lazy array reads cannot be decoded."""
