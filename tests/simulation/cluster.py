@@ -3,6 +3,7 @@
 from itertools import count
 
 from reorder.protocol.grid import is_empty_region
+from tests.placement_checker import find_exposed_shards
 from tests.simulation import driver_adapter, membership_adapter, node_adapter
 from tests.simulation.block_stores import NodeDisk, StorageRegistry, Violation
 from tests.simulation.coordinators import SimulatedCoordinators
@@ -81,7 +82,8 @@ class SimulatedCluster:
         node_count = node_count or random.choice([2, 3, 3, 4, 4, 5, 7])
         self._host_count = random.choice([1, 2, 3, node_count])
         settings = membership_adapter.make_cluster_settings(node_count)
-        self.coordinators = SimulatedCoordinators(self.network, settings, tick_interval=0.1)
+        coordinator_type = membership_adapter.make_observed_coordinator_type(self._check_placement)
+        self.coordinators = SimulatedCoordinators(self.network, settings, 3, 0.1, coordinator_type)
         for _ in range(node_count):
             self.add_node()
 
@@ -129,6 +131,11 @@ class SimulatedCluster:
             owners = self.storage.owners.get(key, ())
             if len(owners) < 2 or len({host for _, host in owners}) < host_count:
                 raise Violation(f"cut {cut.number} was proposed while key={key} had owners={sorted(owners)}")
+
+    def _check_placement(self, members, draining_ids, holder_lists):
+        leaving_ids = {node_id for node_id in draining_ids if members[node_id] in self.drained_members}
+        if shards := find_exposed_shards(members, holder_lists, draining_ids, leaving_ids):
+            raise Violation(f"shards={shards} have all their holders on one host or in one domain")
 
     def is_stable(self):
         """Return whether every process is in the current epoch, and no past fault is about to end it."""

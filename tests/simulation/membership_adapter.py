@@ -2,6 +2,7 @@
 
 from reorder.coordinator import health, partner_graph, shard_map
 from reorder.coordinator.config import ClusterSettings
+from reorder.coordinator.coordinator import Coordinator
 from reorder.protocol.cluster import Member, get_software_versions
 
 FEW_PARTNER_CONSTANTS = ((shard_map, "MAX_UNLIMITED_HOST_COUNT", 2), (partner_graph, "MIN_PAIR_LIMIT", 0))
@@ -26,6 +27,19 @@ def make_cluster_settings(node_count):
 def make_member(node_id, incarnation, address, host, executor_count, memory_bytes, failure_domain=""):
     resources = (executor_count, memory_bytes, 1 << 30, get_software_versions())
     return Member(node_id, incarnation, address, host, host, *resources, failure_domain=failure_domain)
+
+
+def make_observed_coordinator_type(on_epoch):
+    """Return a Coordinator that calls on_epoch(members, draining_ids, holder_lists) while it leads."""
+
+    class ObservedCoordinator(Coordinator):
+        def apply_command(self, command):
+            epoch = self.record.epoch
+            super().apply_command(command)
+            if self.leader is not None and (record := self.record).epoch != epoch:
+                on_epoch(record.members, record.draining_ids, [shard.holders for shard in record.shards])
+
+    return ObservedCoordinator
 
 
 def get_stable_epoch(coordinators, members):

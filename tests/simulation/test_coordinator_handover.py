@@ -201,6 +201,29 @@ def test_node_holds_no_shard_while_its_disk_has_failed(cluster, failure_count, h
         assert (len(get_holder_ids(cluster)), get_stopped_indices(cluster)) == (expected_count, [])
 
 
+@pytest.mark.parametrize("fault", ["failed disk", "full disk"])
+@pytest.mark.parametrize(
+    ("field", "failure_count", "holder_count"),
+    [("host", 1, 3), ("host", 2, 4), ("failure_domain", 1, 3), ("failure_domain", 2, 4)],
+)
+def test_evacuation_keeps_the_copies_in_two_domains(fault, field, failure_count, holder_count):
+    cluster = LinkCluster(node_count=0, expected_node_count=4)
+    for index in range(4):
+        node = cluster.start_node(index, disk_bytes=1000, **{field: f"domain-{index // 2}"})
+        node.link.set_metrics({"disk_free_bytes": 500})
+    cluster.scheduler.run_until(cluster.is_settled)
+    for index in range(failure_count):
+        if fault == "failed disk":
+            cluster.nodes[index].link.report_disk_error("Input/output error")
+        else:
+            cluster.nodes[index].link.set_metrics({"disk_missing_bytes": 100})
+    cluster.scheduler.run_for(8)
+    record = cluster.get_record()
+    assert len(get_holder_ids(cluster)) == holder_count
+    for shard in record.shards:
+        assert len({getattr(record.members[node_id], field) for node_id in shard.holders}) == 2
+
+
 @pytest.mark.parametrize(("free_bytes", "holder_count"), [(99, 4), (100, 3)])
 def test_full_node_holds_no_shard_if_the_others_have_space(free_bytes, holder_count):
     cluster = LinkCluster(node_count=0, expected_node_count=4)

@@ -6,10 +6,13 @@ from math import ceil, comb
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
+from reorder.coordinator.failure_domains import find_exposed_labels
 from reorder.coordinator.shard_map import set_holders, update_shard_map
 from reorder.deploy.slurm import read_topology_label
 from reorder.protocol.cluster import Member
+from tests.placement_checker import find_exposed_shards
 
 
 def make_member(index, label="", size=1, host=None, **fields):
@@ -127,6 +130,76 @@ def test_required_holder_with_a_data_directory_is_in_another_domain():
     assert {shard.holders for shard in update_shard_map(shards, members, set(), 2, is_persistent=True)} == {
         ("node-0", "node-3")
     }
+
+
+def test_only_holder_with_a_data_directory_replaces_the_holder_of_its_domain():
+    members = [make_member(index, f"rack-{index % 2}", has_data_directory=index == 0) for index in range(4)]
+    shards = update_shard_map(ShardMap(members).shards, members, set(), 2, is_persistent=True)
+    assert {frozenset(shard.holders) for shard in shards} == {
+        frozenset({"node-0", "node-1"}),
+        frozenset({"node-0", "node-3"}),
+    }
+
+
+@pytest.mark.parametrize("departed_index", range(17))
+def test_departure_among_unequal_hosts_pairs_no_neighbors(departed_index):
+    members = [make_member(index) for index in range(17)]
+    for index in (2, 8, 14):
+        members[index] = replace(members[index], executor_count=32)
+    shard_map = ShardMap(members)
+    previous_shards = shard_map.shards
+    shard_map.change_members(departed=[members.pop(departed_index)])
+    ranks = {member.node_id: rank for rank, member in enumerate(members)}
+    for old, new in zip(previous_shards, shard_map.shards, strict=True):
+        assert {*old.holders} == {*new.holders} or abs(ranks[new.holders[0]] - ranks[new.holders[1]]) > 1
+
+
+def test_job_is_a_domain_on_hosts_with_labels():
+    members = [make_member(index, f"rack-{index % 4}", job_id=str(index // 4)) for index in range(8)]
+    shard_map = ShardMap(members)
+    assert not shard_map.count_exposed_shards(lambda member: member.job_id)
+    assert not shard_map.count_exposed_shards(get_label)
+
+
+@pytest.mark.long_except("?")
+@pytest.mark.parametrize("seed", range(100))
+def test_invariant_holds_with_unequal_draining_and_temporary_nodes(seed):
+    random = Random(seed)
+    host_count, label_count = random.choice([3, 4, 6, 9, 17, 40]), random.choice([0, 2, 2, 3])
+    directory_probability, replica_count = random.choice([0, 0.1, 0.5, 1]), random.choice([2, 2, 3])
+    nodes = [
+        replace(
+            make_member(index, f"rack-{host % label_count}" if label_count else "", host=host),
+            executor_count=random.choice([1, 1, 4]),
+            disk_bytes=random.choice([0, 0, 1 << 30]),
+            has_data_directory=random.random() < directory_probability,
+            job_id="" if label_count else str(host % 3),
+        )
+        for index in range(host_count * random.choice([1, 1, 2]))
+        for host in [index % host_count]
+    ]
+    shards, holder_ids = [], set()
+    for _ in range(8):
+        members = {member.node_id: member for member in nodes if member is nodes[0] or random.random() < 0.9}
+        draining = [member for member in members.values() if member is not nodes[0] and random.random() < 0.2]
+        holders = [member for member in members.values() if member not in draining]
+        joined_ids = {member.node_id for member in holders} - holder_ids
+        shards = update_shard_map(shards, holders, joined_ids, replica_count, 2, (), True, draining)
+        holder_ids = {member.node_id for member in holders}
+        holder_lists = [shard.holders for shard in shards]
+        # With too few hosts, the leader returns the shards of the draining members instead.
+        if len({member.host for member in holders}) >= replica_count:
+            assert not find_exposed_shards(members, holder_lists, members.keys() - holder_ids)
+        assert all(len({*ids} & holder_ids) == min(replica_count, len(holders)) for ids in holder_lists)
+        if persistent_ids := {member.node_id for member in holders if member.has_data_directory}:
+            assert not any(map(persistent_ids.isdisjoint, holder_lists))
+
+
+def test_checker_and_status_name_a_domain_with_all_copies():
+    members = {item.node_id: item for item in (make_member(index, f"rack-{index % 2}") for index in range(4))}
+    holder_lists = [("node-0", "node-1"), ("node-1", "node-3")]
+    assert find_exposed_shards(members, holder_lists) == [("node-1", "node-3")]
+    assert find_exposed_labels(members.values(), holder_lists) == ["rack-1"]
 
 
 def test_job_of_several_hosts_is_a_domain():

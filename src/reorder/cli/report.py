@@ -24,7 +24,7 @@ def format_status(status: ClusterStatus, node_limit: int | None = None) -> str:
         ("Epoch", f"{status.epoch} ({status.epoch_reason})" if status.epoch_reason else str(status.epoch)),
         ("Coordinators", replicas),
         ("Nodes", f"{len(members)} on {len({member.host for member in members})} host(s)"),
-        *([("Domains", _describe_domains(members))] if any(item.failure_domain for item in members) else []),
+        *([("Domains", _describe_domains(status))] if any(item.failure_domain for item in members) else []),
         ("Executors", str(sum(member.executor_count for member in members))),
         (
             "Block memory",
@@ -61,13 +61,17 @@ def format_status(status: ClusterStatus, node_limit: int | None = None) -> str:
     return f"{_format_table(summary)}\n\n{_format_table(rows)}{footer}"
 
 
-def _describe_domains(members: list[Member]) -> str:
-    labels = set(find_domain_labels(members).values())
-    text = f"{len(labels)} whose loss the copies survive"
-    if large_labels := {member.failure_domain for member in members} - labels - {""}:
-        text += (
-            f"; not {', '.join(sorted(large_labels))}, which has over {MAX_DOMAIN_SHARE:.0%} of the storage"
-        )
+def _describe_domains(status: ClusterStatus) -> str:
+    members = [entry.member for entry in status.members]
+    labels = {member.failure_domain for member in members} - {""}
+    large_labels = labels.difference(find_domain_labels(members).values())
+    text = f"{len(labels.difference(large_labels, status.exposed_domains))} whose loss the copies survive"
+    for names, cause in (
+        (large_labels, f"over {MAX_DOMAIN_SHARE:.0%} of the storage"),
+        (set(status.exposed_domains) - large_labels, "all copies of some blocks"),
+    ):
+        if names:
+            text += f"; not {', '.join(sorted(names))}, which has {cause}"
     return text
 
 

@@ -49,10 +49,6 @@ def relieve_members(
 
     topology = HostTopology(list(record.members.values()))
 
-    def spans_domains(node_ids: list[str]) -> bool:
-        hosts = [topology.host_numbers[node_id] for node_id in node_ids]
-        return len(hosts) == 1 or bool(topology.may_add_pair[hosts[0], hosts[1:]].any())
-
     def get_fill_fraction(member: Member, added_bytes: float = 0) -> float:
         return (loads[member.node_id] + added_bytes) / max(1, member.disk_bytes)
 
@@ -63,7 +59,6 @@ def relieve_members(
         for number in sorted(numbers, key=lambda number: -shard_sizes[number]):
             nbytes = shard_sizes[number]
             kept_ids = [node_id for node_id in shards[number].holders if node_id != donor.node_id]
-            excluded_hosts = {record.members[node_id].host for node_id in kept_ids} - {donor.host}
             is_overloaded = get_fill_fraction(donor) >= OVERLOAD_FRACTION
             max_fraction = OVERLOAD_FRACTION if is_overloaded else SPARE_CAPACITY_FRACTION
             fractions = {
@@ -73,8 +68,7 @@ def relieve_members(
                 and total_loads[member.node_id] + total_sizes[number]
                 <= max_fraction * (member.memory_bytes + member.disk_bytes)
                 and member.node_id not in kept_ids
-                and member.host not in excluded_hosts
-                and (member.host == donor.host or spans_domains([*kept_ids, member.node_id]))
+                and topology.are_copies_separated([*kept_ids, member.node_id])
                 and member.has_data_directory >= donor.has_data_directory
             }
             receiver = min(fractions, key=fractions.__getitem__, default=None)

@@ -8,7 +8,7 @@ node waits until the driver is idle. A drain is two epochs:
 
 A node that is unhealthy, or whose disk has failed or is full, takes only the first step. A node gets its
 shards back if the cause of its drain ends or, unless it got SIGTERM, if fewer than replica_count other
-members remain.
+members remain. One that is not leaving also does if the others cannot spread the copies over its domains.
 
 Each move, and each join, first waits for an EffectPause, unless a running launch may depend on it.
 """
@@ -17,6 +17,7 @@ from collections.abc import Mapping
 from math import inf
 
 from reorder.coordinator.effect_pause import EffectPause
+from reorder.coordinator.failure_domains import can_move_shards
 from reorder.coordinator.health import HealthMonitor
 from reorder.coordinator.record import Record
 from reorder.coordinator.repair import RepairTracker
@@ -78,6 +79,10 @@ class Handover:
     @property
     def requests_commit(self) -> bool:
         return self._request_time != inf
+
+    @property
+    def leaving_ids(self) -> set[str]:
+        return self._leaving_ids
 
     @property
     def has_receivers(self) -> bool:
@@ -163,10 +168,10 @@ class Handover:
         max_count = len(self._record.members) - self._record.replica_count
         node_ids = self._stopping_ids | self._ordered_ids
         self._leaving_ids = node_ids if len(node_ids) <= max_count else set(self._stopping_ids)
-        node_ids = self._leaving_ids | self.disk_errors.keys()
-        self._selected_ids = node_ids if len(node_ids) <= max_count else self._leaving_ids
-        for optional_ids in (self._full_ids, self.health.demoted_ids):
-            if len(node_ids := self._selected_ids | optional_ids) <= max_count:
+        self._selected_ids = self._leaving_ids
+        for optional_ids in (set(self.disk_errors), self._full_ids, self.health.demoted_ids):
+            node_ids = self._selected_ids | optional_ids
+            if node_ids != self._selected_ids and self._can_move_shards(node_ids):
                 self._selected_ids = node_ids
         requested_ids = self._selected_ids.difference(self._record.draining_ids)
         if not requested_ids <= self._requested_ids:
@@ -176,6 +181,10 @@ class Handover:
             self._request_time = inf
         elif not self.requests_commit:
             self._request_commit(now)
+
+    def _can_move_shards(self, node_ids: set[str]) -> bool:
+        members = (item for node_id, item in self._record.members.items() if node_id not in self._leaving_ids)
+        return can_move_shards(members, node_ids, self._record.replica_count)
 
     def check_health(self, now: float) -> None:
         demoted_ids = self.health.demoted_ids

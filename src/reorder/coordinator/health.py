@@ -7,11 +7,12 @@ not moving has cost as much. See journal/decisions/stragglers.md.
 """
 
 import logging
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Container
 from math import exp, inf
 from statistics import fmean, median_high
 
+from reorder.coordinator.failure_domains import can_move_shards, find_domain_labels
 from reorder.coordinator.record import Record
 from reorder.protocol.cluster import Member
 from reorder.protocol.coordination import NodeHeartbeat
@@ -282,6 +283,9 @@ class HealthMonitor:
             self._record_delays(holders, seconds)
             self._record_losses(holders, seconds, now)
         is_idle = now - self._busy_time >= IDLE_SECONDS
+        needs_all_nodes = lacks_space or bool(
+            self.demoted_ids and not self._can_hold_shards(holders, holders, MAX_USAGE_WHILE_DEMOTED)
+        )
         for node in self._nodes.values():
             if not node.is_demoted:
                 cause = node.find_demotion_cause() or self._find_failure_cause(node, max_host_count, now)
@@ -289,14 +293,10 @@ class HealthMonitor:
                 if cause and is_allowed and self._can_demote(node, nodes, max_host_count):
                     node.begin_demotion(now)
                     logger.warning("Node %s loses its shards, because %s", node.member.node_id, cause)
-            elif (
-                lacks_space
-                or not self._can_hold_shards(holders, holders, MAX_USAGE_WHILE_DEMOTED)
-                or (
-                    now >= node.demotion_end_time
-                    and node.find_lasting_cause() is None
-                    and (is_idle or node.is_return_profitable())
-                )
+            elif needs_all_nodes or (
+                now >= node.demotion_end_time
+                and node.find_lasting_cause() is None
+                and (is_idle or node.is_return_profitable())
             ):
                 node.is_demoted = False
                 node.demotion_end_time = max(now, node.demotion_end_time)
@@ -343,6 +343,8 @@ class HealthMonitor:
     def _can_demote(self, node: _NodeHealth, nodes: list[_NodeHealth], max_host_count: int) -> bool:
         hosts = {node.member.host, *(other.member.host for other in nodes if other.is_demoted)}
         receivers = [other for other in nodes if not other.is_demoted and other is not node]
+        members = self._record.members
+        excluded_ids = members.keys() - {other.member.node_id for other in receivers}
         persistent_count = sum(other.member.has_data_directory for other in receivers)
         return (
             len(hosts) <= max_host_count
@@ -350,13 +352,21 @@ class HealthMonitor:
             and (not node.member.has_data_directory or persistent_count >= self._record.replica_count)
             and len({other.member.host for other in receivers} - hosts) >= max(2, self._record.replica_count)
             and self._can_hold_shards(receivers, [*receivers, node], MAX_USAGE_FOR_DEMOTION)
+            and can_move_shards(members.values(), excluded_ids, self._record.replica_count)
         )
 
     def _can_hold_shards(
         self, receivers: list[_NodeHealth], holders: list[_NodeHealth], usage: float
     ) -> bool:
-        """Return whether receivers can store what holders have, with its copies on separate hosts."""
-        capacity_bytes = sum(node.member.memory_bytes + node.member.disk_bytes for node in receivers)
+        """Return whether receivers can store what holders have, with its copies in separate domains."""
+        labels = find_domain_labels(list(self._record.members.values()))
+        sizes: Counter[str] = Counter()
+        for member in (node.member for node in receivers):
+            sizes[labels.get(member.host, "")] += member.memory_bytes + member.disk_bytes
+        # The hosts outside a domain have a copy of everything.
+        outside_bytes = sizes.total() - max((size for label, size in sizes.items() if label), default=0)
+        replica_count = self._record.replica_count
+        capacity_bytes = min(sizes.total(), replica_count * outside_bytes if replica_count > 1 else inf)
         return (
             len({node.member.host for node in receivers}) >= max(2, self._record.replica_count)
             and sum(node.stored_bytes for node in holders) <= usage * capacity_bytes

@@ -1,7 +1,8 @@
 """The choice of each shard's primary and backups among the members."""
 
 from collections import Counter, defaultdict
-from collections.abc import Container, Sequence
+from collections.abc import Container, Iterable, Sequence
+from itertools import product
 from math import ceil, floor, inf
 from random import Random
 
@@ -210,24 +211,49 @@ class HolderSelector:
         self._counts = None
         self._partners.clear()
 
-    def require_holder(self, number: int, node_ids: set[str], previous_ids: tuple[str, ...]) -> None:
-        """Make one of node_ids a holder. It replaces the holder on its own host, or else the last backup."""
+    def enforce_invariants(self, number: int, required_ids: set[str], previous_ids: tuple[str, ...]) -> None:
+        """Make the holders span domains, and include one of required_ids unless that is empty.
+
+        The steps before only aim at balance and few moves. This one replaces as few holders as it can.
+        """
+        holders = self.holder_lists[number]
+        if required_ids and required_ids.isdisjoint(holders):
+            is_replaced = self._replace_holder(number, required_ids, required_ids, previous_ids)
+            if not is_replaced:
+                added_id = self._sort_candidates(required_ids, previous_ids)[0]
+                self._set_holders(number, [*holders[:-1], added_id])
+        if not self._topology.are_copies_separated(holders, previous_ids):
+            self._replace_holder(number, self._node_ids, required_ids, previous_ids)
+
+    def _replace_holder(
+        self, number: int, node_ids: Iterable[str], required_ids: set[str], previous_ids: tuple[str, ...]
+    ) -> bool:
+        """Return whether one of node_ids could replace a holder such that both invariants hold."""
         holders, hosts = self.holder_lists[number], self._hosts
-        if not node_ids.isdisjoint(holders):
-            return
+        candidate_ids = self._sort_candidates(set(node_ids).difference(holders), previous_ids)
+        for may_move_primary in (False, True):
+            for added_id, index in product(candidate_ids, reversed(range(len(holders)))):
+                new_ids = [*holders[:index], added_id, *holders[index + 1 :]]
+                if (
+                    (index or may_move_primary or hosts[added_id] == hosts[holders[0]])
+                    and not (required_ids and required_ids.isdisjoint(new_ids))
+                    and self._topology.are_copies_separated(new_ids, previous_ids)
+                ):
+                    self._set_holders(number, new_ids)
+                    return True
+        return False
+
+    def _sort_candidates(self, node_ids: set[str], previous_ids: tuple[str, ...]) -> list[str]:
         self._get_counts()
-        costs = (self._loads + 1) / self._quotas
-        is_allowed = self._topology.is_apart[hosts[holders[0]]].copy()
-        is_allowed[hosts[holders[0]]] = True
-        node_ids = {node_id for node_id in node_ids if is_allowed[hosts[node_id]]} or node_ids
-        candidate_ids = sorted(node_ids.intersection(previous_ids) or node_ids)
-        added_id = min(candidate_ids, key=lambda node_id: costs[self._indices[node_id]])
-        removed_id = max(reversed(holders), key=lambda node_id: hosts[node_id] == hosts[added_id])
-        new_ids = [added_id if node_id == removed_id else node_id for node_id in holders]
+        costs = ((self._loads + 1) / self._quotas).tolist()
+        return sorted(node_ids, key=lambda item: (item not in previous_ids, costs[self._indices[item]], item))
+
+    def _set_holders(self, number: int, node_ids: list[str]) -> None:
+        holders = self.holder_lists[number]
         while holders:
             self._count_holder(number, holders[-1], -1)
             holders.pop()
-        for node_id in new_ids:
+        for node_id in node_ids:
             self._add_holder(number, node_id)
 
     def _add_allowed_holders(self, number: int, node_ids: tuple[str, ...], is_kept: bool = True) -> None:

@@ -7,6 +7,7 @@ from msgspec import msgpack
 
 from reorder.consensus.replica import Replica
 from reorder.coordinator.config import ClusterSettings
+from reorder.coordinator.failure_domains import find_exposed_labels
 from reorder.coordinator.handover import Handover
 from reorder.coordinator.membership import Membership
 from reorder.coordinator.record import (
@@ -192,6 +193,9 @@ class Leader:
             unreachable_nodes=self._membership.get_unreachable_ids(),
             drained_incarnations=record.drained_incarnations,
             has_data_directory=self._settings.has_data_directory,
+            exposed_domains=find_exposed_labels(
+                record.members.values(), (shard.holders for shard in record.shards)
+            ),
             absent_holder_ids=self._repair.find_absent_holders() if record.is_data_persistent else [],
         )
 

@@ -220,10 +220,11 @@ class Membership:
         if not reasons:
             return None
         driver, replica_count = self.driver_slot.planned_driver, self._settings.replica_count
-        return self._record.plan_epoch(
-            EpochPlan("; ".join(reasons), driver, replica_count, list(causes), joined),
-            self._settings.has_data_directory,
-        )
+        return self._complete_plan(EpochPlan("; ".join(reasons), driver, replica_count, list(causes), joined))
+
+    def _complete_plan(self, plan: EpochPlan) -> StartEpoch:
+        plan.leaving_ids = frozenset(self._handover.leaving_ids)
+        return self._record.plan_epoch(plan, self._settings.has_data_directory)
 
     def _plan_handover(self, now: float) -> StartEpoch | None:
         """Return an epoch that only moves shards, unless one for a failure or a join is imminent."""
@@ -246,7 +247,7 @@ class Membership:
             if not self._handover.is_drain_waiting:
                 self._handover.effect_pause.end_request()
             return None
-        return self._record.plan_epoch(plan, self._settings.has_data_directory)
+        return self._complete_plan(plan)
 
     # Events
 

@@ -80,6 +80,8 @@ class EpochPlan(Struct):
     is_drain_complete: bool = False
     reordered_shards: list[ShardRecord] | None = None
     """The present map with other holders, or another order of them."""
+    leaving_ids: frozenset[str] = frozenset()
+    """The members that will stop after their drain, and so no longer count towards their domains."""
 
 
 class Record(Struct):
@@ -195,8 +197,9 @@ class Record(Struct):
             shards, joined_ids = plan.rebalanced_shards, {member.node_id for member in holders}
         if plan.removed_ids or plan.draining_ids or joined_ids or plan.replica_count != self.replica_count:
             full_ids = self._find_full_members()
+            staying = [members[node_id] for node_id in sorted(draining_ids - plan.leaving_ids)]
             shards = update_shard_map(
-                shards, holders, joined_ids, plan.replica_count, layer_count, full_ids, is_persistent
+                shards, holders, joined_ids, plan.replica_count, layer_count, full_ids, is_persistent, staying
             )
         if unverified_ids := [
             member.node_id

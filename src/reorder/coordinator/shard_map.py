@@ -16,7 +16,7 @@ from statistics import median_low
 from msgspec import Struct
 from msgspec.structs import replace
 
-from reorder.coordinator.failure_domains import HostTopology, split_digits
+from reorder.coordinator.failure_domains import HostTopology, separate_jobs, split_digits
 from reorder.coordinator.holder_selection import PARTNER_COUNT, HolderSelector
 from reorder.coordinator.partner_graph import MAX_UNLIMITED_HOST_COUNT
 from reorder.protocol.cluster import Member
@@ -51,17 +51,22 @@ def update_shard_map(
     layer_count: int = 1,
     full_ids: Container[str] = (),
     is_persistent: bool = False,
+    draining_members: Sequence[Member] = (),
 ) -> list[ShardRecord]:
     """Return the map for members, of which joined_ids were not members in the previous epoch.
 
     A former holder keeps a shard until it is copied, so two members without free space that exchange shards
     would wait for each other. Therefore no moves for the sake of balance form a cycle among full_ids.
     With is_persistent, each shard gets a holder with a data directory, if any member has one.
+    draining_members stay in the cluster without a shard, so the domains remain as they were with them.
     """
     shards = _add_preferred_primaries(shards, members, joined_ids, layer_count)
-    if len({member.host for member in members}) == 1:  # Batch jobs on one host still end separately.
-        members = [replace(member, host=member.job_id) for member in members]
-    topology = HostTopology(members, bool(joined_ids))
+    draining_ids = {member.node_id for member in draining_members}
+    all_members = [*members, *draining_members]
+    topology = HostTopology(all_members, bool(joined_ids), draining_ids)
+    if not topology.can_separate_copies(replica_count):  # After a crash, until they get their shards back.
+        all_members, topology = list(members), HostTopology(members, bool(joined_ids))
+    members = separate_jobs(all_members)[: len(members)]
     selector = HolderSelector(members, topology, len(shards), replica_count, layer_count)
     # Layer 0 has a block of every array, so a node that is short of storage reaches its limit before it.
     numbers = sorted(range(len(shards)), key=lambda number: -(number % layer_count))
@@ -78,9 +83,10 @@ def update_shard_map(
         selector.move_excess_backups(previous_lists, full_ids)
         selector.spread_partners(full_ids)
     persistent_ids = {member.node_id for member in members if member.has_data_directory}
-    if is_persistent and persistent_ids:
-        for number in numbers:
-            selector.require_holder(number, persistent_ids, shards[number].holders)
+    for number in numbers:
+        selector.enforce_invariants(
+            number, persistent_ids if is_persistent else set(), shards[number].holders
+        )
     return [
         set_holders(shard, tuple(holders))
         for shard, holders in zip(shards, selector.holder_lists, strict=True)

@@ -6,6 +6,7 @@ from math import inf
 from msgspec.structs import replace
 
 from reorder.coordinator.disk_balance import relieve_members
+from reorder.coordinator.failure_domains import can_move_shards
 from reorder.coordinator.record import Record
 from reorder.coordinator.repair import RepairTracker
 from reorder.coordinator.shard_map import ShardRecord
@@ -135,13 +136,9 @@ class ShortageTracker:
             for member in self._record.members.values()
             if member not in members and member.node_id not in unavailable_ids
         ]
-        if len(receivers) < self._record.replica_count:
+        node_ids = self._record.members.keys() - {member.node_id for member in receivers}
+        if not can_move_shards(self._record.members.values(), node_ids, self._record.replica_count):
             return False
-        hosts = {member.host for member in receivers}
-        if len(hosts) < self._record.replica_count and any(
-            member.host not in hosts for member in self._full_times
-        ):
-            return False  # The copies of a block would share a host.
         missing_sizes = [self._get_metric(member, "disk_missing_bytes") for member in self._full_times]
         used_bytes = sum(self._get_metric(member, "disk_used_bytes") for member in members)
         share_bytes = (used_bytes + sum(missing_sizes)) / len(receivers)

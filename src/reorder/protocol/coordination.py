@@ -249,6 +249,8 @@ class ClusterStatus(ControlMessage):
     """By node id, for the last nodes that left after a complete handover."""
     has_data_directory: bool = False
     """The log of the leader outlasts a stop."""
+    exposed_domains: list[str] = field(default_factory=list)
+    """The failure_domain labels that have all holders of some shard."""
     absent_holder_ids: list[str] = field(default_factory=list)
     """Evicted nodes that may have the only copies of committed blocks which must outlast a stop."""
 
