@@ -1,8 +1,9 @@
 """The interfaces between the Zarr format and a kind of storage, for the files of one array."""
 
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Hashable, Iterable, Mapping
 from typing import Any, Protocol, Self
 
+from reorder.errors import WriteConflictError
 from reorder.primitives.pins import Pins
 
 
@@ -54,5 +55,21 @@ class FileWriter(Protocol):
         """Return once the files are durable. A call after the staging area has ended is invisible."""
 
 
-def make_conflict_error(path: str) -> FileExistsError:
-    return FileExistsError(f"another writer changed {path} during this write, which was discarded")
+def make_conflict_error(path: str) -> WriteConflictError:
+    return WriteConflictError(f"another writer changed {path} during this write, which was discarded")
+
+
+def check_versions(
+    initial_versions: Mapping[str, Hashable], versions: Mapping[str, Hashable], get_path: Callable[[str], str]
+) -> None:
+    """Raise if another writer has added, changed or removed a file between two listings of a prefix."""
+    if differences := initial_versions.items() ^ versions.items():
+        raise make_conflict_error(get_path(min(key for key, _ in differences)))
+
+
+def add_commit_note(error: BaseException, path: str) -> None:
+    """Without this note, the caller would repeat an append that has taken effect."""
+    error.add_note(
+        f"The update of {path} may have committed. If so, it is complete, or is completed by the next "
+        "reorder program that opens it. Check it before you repeat the write."
+    )
