@@ -2,7 +2,22 @@
 
 With a client connected, `dask.delayed` graphs ran in the client's threads, on the login host, without any sign of it.
 
-## Where to intercept
+## The scheduler is opt-in
+
+The first design, recorded below, replaced Dask's default and tried to hide that calls work on copies. Nine test programs showed lost
+writes, other random numbers and false errors ([the bug](../bugs/delayed-default-scheduler.md)).
+
+| Option | Verdict |
+| --- | --- |
+| Extend the mutation check to encodings, pandas' metadata, caches, properties, memmaps and generators | Each is one more detector. pyplot's figure, `memory://` and `os.environ` were already known to be next |
+| Warn that a graph runs on copies | A warning fixes no lost write |
+| Run on the nodes only for `scheduler="reorder"` | Chosen. The stack walk, the mutation check and the move to the client are deleted: 350 lines. This withdraws the default and the detection of changes |
+
+The name is an entry of Dask's `named_schedulers`, so no function of Dask is patched. A graph with blocks of another collection still
+runs in threads: with the scheduler in Dask's configuration, `dask.array.store` would otherwise write to copies of its targets.
+Sending a shared result of over 896 MiB with each consumer was considered and not built: a thousand consumers would exhaust the client's memory, where the limit gives a clear error.
+
+## Where to intercept (the first design)
 
 | Option | Verdict |
 | --- | --- |
@@ -10,13 +25,13 @@ With a client connected, `dask.delayed` graphs ran in the client's threads, on t
 | Replace `Delayed.__dask_scheduler__` | `dask.compute(delayed, array)` raises if the default schedulers differ |
 | Patch `dask.base.get_scheduler`, and replace only its default | Chosen. Every explicit choice wins, and the patch ends with the client |
 
-[The guide](../../docs/guide/dask.md#delayed) lists the graphs that stay in the client. That is decided before any call runs.
+Which graphs stayed in the client was decided before any call ran.
 
 - The first check used cloudpickle, and missed a lock in a user's module, which it pickles by reference. `CodePickler` follows those modules.
 - Tuple keys were expected to identify every Dask array. Dask fuses an array of one block into a task with a string key.
 - Chains are formed here, because Dask's fusion renames keys and hides which call failed.
 
-## Calls that need the client's process
+## Calls that need the client's process (the first design)
 
 The first version lost changes to arguments and globals silently, and ran a chain twice if its result was large or unpicklable.
 

@@ -368,6 +368,7 @@ def test_delayed_graph_runs_on_the_nodes(connect_kernel):
     kernel = connect_kernel()
     pids = kernel.run_valid_cell(
         "import os, dask\n"
+        "dask.config.set(scheduler='reorder')\n"
         "def invert(value): return 1 / value\n"
         "print(dask.delayed(lambda: os.getpid())().compute() == os.getpid())"
     )

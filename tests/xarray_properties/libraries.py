@@ -157,14 +157,3 @@ def call_flox(draw):
     if "expected_groups" in options and draw.flip_coin():
         labels = draw.distribute(labels)
     return flox.xarray.xarray_reduce(data, labels, **options)
-
-
-@register_property("select_scheduler", seed_count=5, required_module="dask")
-def compute_delayed_graph(draw):
-    import dask
-
-    nodes = [dask.delayed(np.arange)(4.0)]
-    for _ in range(draw.draw_integer(1, 12)):
-        function = draw.choose(np.add, np.subtract, np.maximum)
-        nodes.append(dask.delayed(function)(draw.choose(*nodes), draw.choose(*nodes, 1.5)))
-    return xr.DataArray(np.stack(dask.compute(nodes[-1], draw.choose(*nodes))))

@@ -26,7 +26,7 @@ from reorder.confinement.filters import (
 from reorder.confinement.import_hooks import add_import_hook
 from reorder.confinement.numba_cache import make_numba_cache_read_only
 
-__all__ = ["confine_executor", "is_confinement_available", "is_executor_confined", "prepare_confinement"]
+__all__ = ["confine_executor", "is_confinement_available", "prepare_confinement"]
 
 # No call that returns a writable descriptor of an external object is allowed, so these reach only the
 # descriptors that the executor held before, those that its node sends, and its own pipes and memfds.
@@ -88,11 +88,6 @@ def confine_executor() -> None:
     Descriptors that are already open stay writable, so the caller must hold none that a task must not reach.
     """
     prepare_confinement()()
-
-
-def is_executor_confined() -> bool:
-    """In a task: return True if it cannot have had an external effect."""
-    return os.mkdir is _make_missing_directory
 
 
 def prepare_confinement() -> Callable[[], object]:

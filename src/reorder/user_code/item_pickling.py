@@ -25,7 +25,7 @@ from reorder.user_code.library_caches import is_callback_registry, round_callbac
 from reorder.user_code.named_callables import is_numba_object
 from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, SCALAR_TYPES, is_code
 from reorder.user_code.random_streams import is_global_generator, reduce_generator
-from reorder.user_code.reductions import list_function_arguments
+from reorder.user_code.reductions import list_function_arguments, reject_file_handle
 from reorder.user_code.substitutes import CapturedSet
 from reorder.user_code.user_modules import get_package_name, is_user_code
 
@@ -112,6 +112,7 @@ class _ItemPickler(CodePickler):
         return super().persistent_id(value) if index is None else index
 
     def reducer_override(self, value: Any) -> Any:
+        reject_file_handle(value, "an argument of a task")
         reduction = super().reducer_override(value)
         if reduction is NotImplemented and is_callback_registry(value):
             return round_callback_counter(value.__reduce_ex__(5))

@@ -6,6 +6,9 @@ Stored array descriptions can name the public functions and classes of this modu
 import dataclasses
 import gc
 import io
+import pickle
+import sys
+import tempfile
 import types
 import typing
 from collections import defaultdict
@@ -103,6 +106,19 @@ def _is_file_mapping(values: Any) -> bool:
     while isinstance(values.base, np.ndarray):
         values = values.base
     return isinstance(values, np.memmap) and values.mode in ("r+", "w+")
+
+
+def reject_file_handle(value: Any, role: str) -> None:
+    """Raise for an argument or a result whose copy would be detached from its file."""
+    if issubclass(type(value), np.ndarray) and value.flags.writeable and _is_file_mapping(value):
+        name, advice = "a writable np.memmap", 'Use its path, mode="r" or a copy by np.array'
+    elif type(value) is io.TextIOWrapper and value is not sys.stdout and value is not sys.stderr:
+        name, advice = f"the open file {getattr(value, 'name', None)!r}", "Use its path or its text"
+    elif issubclass(type(value), tempfile.TemporaryDirectory):
+        name, advice = repr(value), "Pass its name, or return the path from tempfile.mkdtemp"
+    else:
+        return
+    raise pickle.PicklingError(f"{role} holds {name}, which cannot move to another process. {advice}")
 
 
 def reduce_writable_file(value: Any) -> Any:

@@ -21,7 +21,7 @@ from reorder.user_code.code_facts import analyze_code, copy_function, get_functi
 from reorder.user_code.code_loading import select_value
 from reorder.user_code.computed_names import looks_up_globals
 from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, is_code
-from reorder.user_code.reductions import PickledCall, reduce_extended_instance
+from reorder.user_code.reductions import PickledCall, reduce_extended_instance, reject_file_handle
 from reorder.user_code.struct_classes import reduce_returned_struct
 from reorder.user_code.user_modules import is_user_code
 from reorder.user_code.value_identity import compute_value_digest
@@ -115,6 +115,7 @@ class ResultPickler(cloudpickle.Pickler):  # type: ignore[misc]
                 return _select_script_function, (self._wrap_definition(copy), refusal)
             if refusal and not _should_pickle_by_reference(value):
                 raise pickle.PicklingError(refusal)
+        reject_file_handle(value, "the result of a task")
         is_class = issubclass(type(value), type)
         reduction = reduce_returned_struct(value) if is_class else reduce_extended_instance(value)
         reduction = super().reducer_override(value) if reduction is NotImplemented else reduction

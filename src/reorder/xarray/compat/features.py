@@ -9,7 +9,7 @@ FEATURES = (
         "reorder.xarray.interop.dask_arrays", "libraries that call dask.array", patched_module="dask.array"
     ),
     Feature("reorder.xarray.interop.dask_evaluation", "dask.compute", patched_module="dask"),
-    Feature("reorder.xarray.interop.dask_delayed", "dask.delayed on the nodes", patched_module="dask"),
+    Feature("reorder.xarray.interop.dask_delayed", 'scheduler="reorder"', patched_module="dask"),
     Feature("reorder.xarray.interop.distributed_clients", "deferred writes", patched_module="distributed"),
     Feature("reorder.xarray.interop.flox_reductions", "flox's own functions", patched_module="flox"),
     Feature(f"{_PACKAGE}.writing.rasters", "overwriting opened raster files", patched_module="rasterio"),
