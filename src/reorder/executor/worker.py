@@ -43,6 +43,7 @@ from reorder.executor.result_frames import send_result_frame
 from reorder.executor.scratch_reader import REMOTE_MARKER, ScratchReader, reads_remote_scratch
 from reorder.executor.setup_runner import SetupRunner
 from reorder.executor.user_tasks import UserTaskMonitor
+from reorder.executor.writer_hooks import install_writer_hooks
 from reorder.linux import request_kill_on_parent_exit
 from reorder.primitives.decoded_cache import decoded_cache, get_cache_capacity
 from reorder.primitives.exceptions import (
@@ -369,6 +370,7 @@ def run_executor(config: ExecutorConfig) -> None:
     logging.root.handlers.clear()
     logging.root.setLevel(logging.WARNING)
     sys.breakpointhook = _refuse_breakpoint
+    install_writer_hooks()
     is_confined = config.is_confined and is_confinement_available()
     capture = OutputCapture(config.output_files, progress)
     faulthandler.enable(config.output_files.stack, all_threads=False)

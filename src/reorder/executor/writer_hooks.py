@@ -1,0 +1,68 @@
+"""Makes the first call of a file writer of xarray in an executor install the client's staged writers.
+
+Their import takes half a second, which an executor that only reads or computes does not pay.
+"""
+
+import random
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial, wraps
+from importlib import import_module
+from types import ModuleType
+from typing import Any
+
+import wrapt
+
+from reorder.errors import WriteConflictError
+
+MAX_WRITE_ATTEMPTS = 100
+MAX_DELAY_SECONDS = 10.0
+_INSTALLER_MODULE = "reorder.xarray.compat.task_writers"
+_WRITER_NAMES = {
+    "xarray": [
+        "save_mfdataset",
+        *(
+            f"{class_name}.{method_name}"
+            for class_name in ("Dataset", "DataArray", "DataTree")
+            for method_name in ("to_netcdf", "to_zarr")
+        ),
+    ],
+    "rioxarray.raster_array": ["RasterArray.to_raster"],
+}
+
+
+def _retry_conflicts(write: Callable[[], Any]) -> Any:
+    """The calls of one launch run concurrently, but must act as if they ran one after another."""
+    for attempt_index in range(MAX_WRITE_ATTEMPTS - 1):
+        start = time.monotonic()
+        with suppress(WriteConflictError):
+            return write()
+        max_delay = min((time.monotonic() - start) * 2**attempt_index, MAX_DELAY_SECONDS)
+        time.sleep(random.SystemRandom().uniform(0, max_delay))
+    return write()
+
+
+def _wrap_writer(owner: Any, name: str) -> None:
+    original = getattr(owner, name)
+
+    @wraps(original)
+    def call_writer(*args: Any, **options: Any) -> Any:
+        is_outermost = getattr(owner, name) is call_writer
+        import_module(_INSTALLER_MODULE)
+        # The import may have put a patch around this function.
+        is_patched = is_outermost and getattr(owner, name) is not call_writer
+        return _retry_conflicts(partial(getattr(owner, name) if is_patched else original, *args, **options))
+
+    setattr(owner, name, call_writer)
+
+
+def _wrap_writers(qualified_names: list[str], module: ModuleType) -> None:
+    for qualified_name in qualified_names:
+        class_name, _, name = qualified_name.rpartition(".")
+        _wrap_writer(getattr(module, class_name) if class_name else module, name)
+
+
+def install_writer_hooks() -> None:
+    for module_name, qualified_names in _WRITER_NAMES.items():
+        wrapt.register_post_import_hook(partial(_wrap_writers, qualified_names), module_name)
