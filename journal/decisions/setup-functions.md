@@ -26,3 +26,15 @@ with other setups needs up to two new executors per task. If a task needs the la
 **Tests that now state the contract,** each with the default in tasks and then the remedy: `test_unnamed_state_of_a_platform_package_reaches_tasks`,
 `test_a_changed_cached_object_of_a_package_reaches_tasks`, `test_a_change_of_an_unpicklable_object_of_a_package_reaches_tasks` and
 `test_a_successful_launch_leaves_no_change_in_numpy`. [The review](../measurements/review-of-function-state.md) has later corrections.
+
+## What changes after a setup
+
+A setup's wrapper was applied twice, and a function that it had registered kept old globals ([the bugs](../bugs/state-after-setup.md)).
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| What has a setup assigned? | The client copies the namespaces of installed modules and classes around the call, and keeps the user's code among the differences. That is not sent again | Sending it each time: a wrapper that holds a connection would refuse every launch |
+| What does the name of a replaced function mean in a pickle? | The original, which the executor saves before the setup runs, or right after the setup has imported its module | Only omitting the setup's wrapper: a second wrapper, a restored function and `from pandas import read_csv` still reached the executor's wrapper by name |
+| A variable of registered code changes | Each launch sends the variables that differ from the state after the setup, and its tasks assign them | Raising: most setups read their globals only once, so ordinary programs would fail. Registering again: the executors would run the setup with other values than the client did |
+
+A value of over 1 MiB is compared by identity, so that a table which a setup has loaded is not hashed at each launch.

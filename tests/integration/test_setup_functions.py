@@ -1,13 +1,17 @@
 """Client.register_setup gives every executor of later launches the state that cannot travel."""
 
 import csv
+import functools
 import os
 import re
+import sqlite3
+import statistics
 import time
 from pathlib import Path
 
 import numcodecs
 import numpy as np
+import pandas as pd
 import psutil
 import pytest
 import xarray as xr
@@ -20,6 +24,7 @@ from tests.integration.test_installed_packages import client as client
 from tests.integration.test_installed_packages import cluster as cluster
 from tests.integration.test_installed_packages import install_module as install_module
 from tests.integration.test_installed_packages import root as root
+from tests.integration.test_object_graph import LOCATIONS
 from tests.integration.test_object_graph import define_program as define_program
 from tests.integration.test_user_modules import write_module as write_module
 from tests.support import wait_until
@@ -238,3 +243,100 @@ def test_a_setup_may_store_a_handle_in_an_object_that_still_travels(client, defi
         assert ro.map(program.function, [0]) == [3 * program.STATE["scale"]]
     program.STATE["scale"] = 4
     assert ro.map(program.function, [0]) == [12]
+
+
+def subtract_offset(owner, name, uses_wraps=True):
+    original = getattr(owner, name)
+
+    def call_original(*args, **options):
+        return original(*args, **options) - 100
+
+    setattr(owner, name, functools.wraps(original)(call_original) if uses_wraps else call_original)
+
+
+WRAPPED_CALLS = {
+    "pandas": (pd, "to_numeric", lambda value: pd.to_numeric(value)),
+    "method": (pd.Series, "median", lambda value: pd.Series([value]).median()),
+    "numpy": (np, "nanmean", lambda value: np.nanmean(value)),
+    "ufunc": (np, "cbrt", lambda value: np.cbrt(value)),
+    "standard library": (statistics, "fmean", lambda value: statistics.fmean([value])),
+}
+
+
+@pytest.mark.parametrize("uses_wraps", [False, True])
+@pytest.mark.parametrize("case", WRAPPED_CALLS)
+def test_tasks_apply_the_same_wrappers_as_the_client(client, monkeypatch, case, uses_wraps):
+    owner, name, function = WRAPPED_CALLS[case]
+    monkeypatch.setattr(owner, name, original := getattr(owner, name))
+    wrap_function = functools.partial(subtract_offset, owner, name, uses_wraps)
+    call_original = (lambda value: original(pd.Series([value]))) if case == "method" else None
+    call_original = call_original or (lambda value: np.sum(original([value])))
+
+    def check_value(expected):
+        tiles = ro.map_blocks(lambda tile: tile * 0 + function(1.0), ro.zeros(1), dtype=float)
+        assert ro.map(function, [1.0]) == [function(1.0)] == tiles.compute().tolist() == [expected]
+        assert ro.map(call_original, [1.0]) == [1]
+
+    check_value(1)
+    client.register_setup(wrap_function)
+    check_value(-99)
+    client.register_setup(wrap_function)
+    check_value(-199)
+    wrap_function()
+    check_value(-299)
+    setattr(owner, name, original)
+    check_value(1)
+    wrap_function()
+    client.register_setup(wrap_function)
+    check_value(-199)
+
+
+def test_replacement_of_a_setup_may_hold_a_handle(client, monkeypatch):
+    def replace_function():
+        connection = sqlite3.connect(":memory:")
+        statistics.fmean = lambda values: connection.execute("select 7").fetchone()[0]
+
+    monkeypatch.setattr(statistics, "fmean", statistics.fmean)
+    client.register_setup(replace_function)
+    assert ro.map(lambda values: statistics.fmean(values), [[1]]) == [7]
+
+
+CONVERTER_PROGRAM = """
+import contextlib, sqlite3, types
+SCALE, OFFSETS, OPTIONS = 1, [0], types.SimpleNamespace(sign=1)
+def make_functions():
+    shift = 0
+    def set_shift(value):
+        nonlocal shift
+        shift = value
+    return lambda text: (adjust(int(text)) * SCALE + OFFSETS[0] + shift) * OPTIONS.sign, set_shift
+def adjust(value):
+    return value
+unpack_value, set_shift = make_functions()
+def function(_):
+    sqlite3.register_converter("packed", unpack_value)
+def read_value(packed):
+    with contextlib.closing(sqlite3.connect(":memory:", detect_types=sqlite3.PARSE_COLNAMES)) as connection:
+        return connection.execute('select ? as "value [packed]"', (packed,)).fetchone()[0]
+"""
+
+
+@pytest.mark.parametrize("location", LOCATIONS)
+def test_function_that_a_setup_registers_sees_the_variables_of_each_launch(client, define_program, location):
+    module = define_program(CONVERTER_PROGRAM, location)
+    client.register_setup(functools.partial(module.function, None))
+    changes = "SCALE = 2", "OFFSETS[0] = 1", "OPTIONS.sign = -1", "set_shift(10)", "SCALE = 1"
+    results = []
+    for statement in (*changes, "def adjust(value): return value * OFFSETS[0] * 3"):
+        exec(statement, vars(module))
+        results += ro.map(module.read_value, [5])
+    assert results == [10, 11, -11, -21, -16, -26]
+
+
+def test_unsendable_variable_of_a_setup_raises_only_if_a_task_uses_it(client, define_program):
+    module = define_program(CONVERTER_PROGRAM, "script")
+    client.register_setup(functools.partial(module.function, None))
+    module.OFFSETS = [0, ro.zeros(2)]
+    assert ro.map(lambda value: os.fspath(value), ["a"]) == ["a"]
+    with pytest.raises(RuntimeError, match="'OFFSETS' in code of a setup"):
+        ro.map(module.read_value, [5])

@@ -19,6 +19,7 @@ from reorder.user_code.function_keys import make_function_key
 from reorder.user_code.item_pickling import copy_object_array
 from reorder.user_code.number_arguments import bind_numbers, split_numbers
 from reorder.user_code.platform_patches import get_platform_watch
+from reorder.user_code.setup_changes import has_numpy_replacement
 from reorder.user_code.task_scope import get_task_scope
 
 MAX_INLINE_BYTES = 4096
@@ -138,8 +139,7 @@ def _check_patches(payload: Payload) -> Payload:
     if (
         manifest
         and not manifest.can_change_process
-        and manifest.platform_globals
-        and get_platform_watch(manifest).patches
+        and ((manifest.platform_globals and get_platform_watch(manifest).patches) or has_numpy_replacement())
     ):
         data = payload.data[: _find_manifest_offset(payload.data)]
         return _append_manifest(data, replace(manifest, is_stateless=False, can_change_process=True))
@@ -165,6 +165,11 @@ def _pack_cached(key: Hashable, value: object) -> Payload:
         if (manifest := payload.get_manifest()) and not (manifest.sources or manifest.has_indirect_values):
             _packed_functions[key] = payload
     return payload
+
+
+def clear_packed_functions() -> None:
+    """Call this after a setup: a pickle may name a function that the setup has replaced."""
+    _packed_functions.clear()
 
 
 def _pickle_object(value: object) -> Payload:

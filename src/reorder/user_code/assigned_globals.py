@@ -64,6 +64,7 @@ from reorder.user_code.package_state import SUBCLASSES_ATTRIBUTE, ContextValue, 
 from reorder.user_code.platform_patches import get_platform_watch
 from reorder.user_code.reachability import ReachableState
 from reorder.user_code.reductions import PickledCall
+from reorder.user_code.setup_changes import list_later_changes
 from reorder.user_code.setups import Setups
 from reorder.user_code.user_modules import ENVIRONMENT_NAMES, get_filename, get_package_name, is_user_code
 from reorder.user_code.value_identity import is_process_number
@@ -359,7 +360,7 @@ def pickle_assigned_globals(manifest: CodeManifest, setups: Setups) -> Assignmen
     watch = get_platform_watch(manifest)
     patches = [
         _make_assignment(Change(path, name, value, make_module_site(path[0])), value)
-        for path, name, value in watch.patches
+        for path, name, value in list_later_changes(watch.patches, setups)
     ]
     data_modules = dict.fromkeys(sorted(module_name for module_name, _ in watch.tables))
     for module_name, name in manifest.platform_globals:

@@ -16,7 +16,6 @@ from contextvars import ContextVar
 from functools import lru_cache
 from importlib import import_module
 from pathlib import PurePath
-from pkgutil import resolve_name
 from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, NamedTuple, TypeVar
 
@@ -65,6 +64,7 @@ from reorder.user_code.named_callables import (
     NAMED_CALLABLE_TYPES,
     find_numba_owner,
     find_replaced_name,
+    get_original_function,
     is_numba_object,
 )
 from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE
@@ -234,7 +234,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if value_type in NAMED_CALLABLE_TYPES and (name := find_replaced_name(value)):
             # A task unpickles this before the replacement is assigned.
             self._classifier.record_definition(*name.split(":"))
-            return resolve_name, (name,)
+            return get_original_function, (name,)
         if value_type is FunctionType:
             return self._reduce_function(value)
         if issubclass(value_type, type):

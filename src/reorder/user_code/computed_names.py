@@ -14,19 +14,17 @@ _GLOBAL_REFLECTION_NAMES = IMPORTING_NAMES | {"globals", "eval", "exec", "__subc
 _RELATIVE_NAME = re.compile(r"^(%s|\{\w*\})?\.[\w.%{}]*$")
 _IDENTIFIER = re.compile(r"\w+")
 _QUERY_VARIABLE = re.compile(r"@(\w+)")
+_COMPUTED_NAME_REASON = "by a computed name, so its value was not sent. Name it in the function, or pass it"
 
 
 class UnsentGlobal:
     """Stands for a global of the script, so that globals() has the client's keys. Any use of it raises."""
 
-    def __init__(self, name: str) -> None:
-        self._name = name
+    def __init__(self, name: str, reason: str = _COMPUTED_NAME_REASON) -> None:
+        self._message = f"the function looked up the global {name!r} {reason} as an argument"
 
     def __getattribute__(self, *arguments: Any, **keywords: Any) -> NoReturn:
-        raise RuntimeError(
-            f"the function looked up the global {object.__getattribute__(self, '_name')!r} by a computed "
-            "name, so its value was not sent. Name it in the function, or pass it as an argument"
-        )
+        raise RuntimeError(object.__getattribute__(self, "_message"))
 
     __bool__ = __call__ = __eq__ = __getitem__ = __hash__ = __len__ = __repr__ = __getattribute__
 

@@ -302,3 +302,9 @@ def _select_constants(namespace: dict[str, Any], names: Iterable[str]) -> list[s
         and name[0] != "_"
         and (type(value := namespace[name]) in SCALAR_TYPES or is_code(value))
     ]
+
+
+def list_user_owners(function: object) -> list[Any]:
+    """Return the user's functions and modules that function can reach."""
+    (watch := IteratorWatch(function, None)).check_item(())
+    return [item for item in watch._visited.values() if is_user_code(item) and not isinstance(item, type)]

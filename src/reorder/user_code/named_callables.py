@@ -3,6 +3,7 @@
 import gc
 import sys
 from functools import lru_cache
+from pkgutil import resolve_name
 from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any
 
@@ -12,6 +13,11 @@ from reorder.user_code.package_scope import read_namespace
 from reorder.user_code.user_modules import is_installed_module, is_user_code
 
 NAMED_CALLABLE_TYPES = (FunctionType, BuiltinFunctionType, np.ufunc, type(np.mean))
+
+replaced_members: set[tuple[int, str]] = set()
+"""In the client: the id of the owner and the name of each attribute that a setup has replaced."""
+original_functions: dict[str, Any] = {}
+"""In an executor: the functions that setups have replaced, by their results of find_replaced_name."""
 
 
 def is_numba_object(value: object) -> bool:
@@ -42,6 +48,12 @@ def find_replaced_name(function: Any) -> str | None:
     module_name, qualified_name = getattr(function, "__module__", ""), getattr(function, "__qualname__", "")
     value = sys.modules.get(module_name)
     for name in qualified_name.split("."):
-        value = getattr(value, "__dict__", {}).get(name)
-    is_replaced = value is not function and is_user_code(value) and not is_user_code(function)
-    return f"{module_name}:{qualified_name}" if is_replaced and is_installed_module(module_name) else None
+        owner, value = value, getattr(value, "__dict__", {}).get(name)
+    is_replaced = (value is not function and is_user_code(value)) or (id(owner), name) in replaced_members
+    is_original = is_replaced and not is_user_code(function) and is_installed_module(module_name)
+    return f"{module_name}:{qualified_name}" if is_original else None
+
+
+def get_original_function(name: str) -> Any:
+    """Stored array descriptions can name this function."""
+    return original_functions[name] if name in original_functions else resolve_name(name)

@@ -31,7 +31,7 @@ MAX_WATCHES = 256
 MAX_REGISTRY_LENGTH = 32
 """SciPy looks up solvers by name in such dictionaries."""
 _FOLLOWED_STATELESS_PACKAGES = frozenset(["numpy", "pandas", "xarray"])
-_PROCESS_PACKAGES = frozenset(["__main__", "builtins", "logging", "sys", "threading", "warnings"])
+PROCESS_PACKAGES = frozenset(["__main__", "builtins", "logging", "sys", "threading", "warnings"])
 """Their hooks belong to one process."""
 _INITIAL_GLOBALS = {module.__name__: dict(vars(module)) for module in (np, math)}
 """Stateless functions use these modules, whose constants come from compiled code."""
@@ -44,18 +44,18 @@ class Patch(NamedTuple):
     value: Any
 
 
-def _is_replacement(value: Any) -> bool:
+def is_replacement(value: Any) -> bool:
     if type(value) in (classmethod, staticmethod, MethodType):
-        return _is_replacement(value.__func__)
+        return is_replacement(value.__func__)
     if type(value) in (partial, property):
-        return _is_replacement(value.func if type(value) is partial else value.fget)
+        return is_replacement(value.func if type(value) is partial else value.fget)
     is_mock = type(value).__module__ == "unittest.mock" and type(value).__name__.endswith("Mock")
     return is_mock or is_user_code(value) or (callable(value) and is_user_code(type(value)))
 
 
 def _is_reassigned(module_name: str, name: str, value: Any) -> bool:
     """Return whether the program may have assigned a number or an installed function to a public global."""
-    if name.startswith("_") or get_package_name(module_name) in _PROCESS_PACKAGES:
+    if name.startswith("_") or get_package_name(module_name) in PROCESS_PACKAGES:
         return False
     if module_name in _INITIAL_GLOBALS:
         is_sendable = isinstance(value, (int, float, np.number, partial, type, *NAMED_CALLABLE_TYPES))
@@ -89,7 +89,7 @@ class PlatformWatch:
         self._unused_methods = defaultdict[str, list[tuple[tuple[str, ...], Any]]](list)
         packages = {get_package_name(module) for module, name in manifest.platform_globals if "." not in name}
         packages.update(filter(is_platform_module, map(get_package_name, manifest.library_modules)))
-        self._packages = packages - (STATELESS_PACKAGES - _FOLLOWED_STATELESS_PACKAGES) - _PROCESS_PACKAGES
+        self._packages = packages - (STATELESS_PACKAGES - _FOLLOWED_STATELESS_PACKAGES) - PROCESS_PACKAGES
         self._packages -= {"numba", "llvmlite"}  # The code of a compiler computes no values.
         for module_name, name in manifest.platform_globals:
             *class_names, key = name.split(".")
@@ -99,7 +99,7 @@ class PlatformWatch:
                 if module_name in _INITIAL_GLOBALS:
                     self._watch_member(namespace, key)
                 value = namespace[key]
-                if not (class_names or _is_replacement(value)) and _is_reassigned(module_name, key, value):
+                if not (class_names or is_replacement(value)) and _is_reassigned(module_name, key, value):
                     self.patches.append(Patch((module_name,), key, value))
                 self._add_member((module_name, *class_names), namespace, key)
             elif class_names and owner is not None:
@@ -155,7 +155,7 @@ class PlatformWatch:
         if not (callable(value) or type(value) in (classmethod, property)):
             return
         self._watch_member(namespace, name)
-        if _is_replacement(value):
+        if is_replacement(value):
             self.patches.append(Patch(owner_path, name, value))
         elif get_package_name(owner_path[0]) in self._packages:
             self._pending.append(value)
@@ -218,7 +218,7 @@ class PlatformWatch:
 
 
 def _is_watched_module(name: str) -> bool:
-    return is_platform_module(name) and get_package_name(name) not in _PROCESS_PACKAGES
+    return is_platform_module(name) and get_package_name(name) not in PROCESS_PACKAGES
 
 
 _watches: dict[object, PlatformWatch] = {}

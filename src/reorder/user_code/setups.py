@@ -5,17 +5,21 @@ See journal/decisions/setup-functions.md.
 
 import pickle
 import sys
-from collections.abc import Mapping
-from typing import Any
+from collections.abc import Callable, Mapping
+from functools import partial, reduce
+from types import FunctionType
+from typing import Any, NamedTuple
 
+import wrapt
 from msgspec import Struct, msgpack
 
 from reorder.user_code.handles import walk_members
 from reorder.user_code.import_seeds import preserve_global_generators
 from reorder.user_code.library_settings import restore_sent_options
+from reorder.user_code.named_callables import original_functions
 from reorder.user_code.process_state import assign_variables, enter_directory
 from reorder.user_code.task_scope import isolate_modules
-from reorder.user_code.user_modules import ModuleSource
+from reorder.user_code.user_modules import ModuleSource, is_user_code
 
 Setups = tuple[bytes, ...]
 """The encoded Setups of a client, in the order of their registration."""
@@ -28,12 +32,45 @@ class Setup(Struct, frozen=True, array_like=True):
     sources: dict[str, ModuleSource]
     variables: dict[bytes, bytes | None]
     working_directory: bytes
+    replaced_paths: tuple[tuple[str, ...], ...] = ()
+    """The module and attribute names at which it has put the user's code in the client."""
 
 
 setup_handles: dict[int, tuple[tuple[str, ...], object]] = {}
 """In the client, by id: each unpicklable object that a setup has stored, after its get_handle arguments."""
 _members: dict[str, dict[str, Any]] = {}
 """By label, the result of index_members after each setup in this process."""
+variable_holders: dict[tuple[str, int], Any] = {}
+"""By label and index, where the code of a setup in this process finds each of its variables."""
+
+
+class Variable(NamedTuple):
+    owner: Any
+    """A function or a module."""
+    name: str
+    global_name: str = ""
+    """Of a function. A module that travels as source has its own copy under that name."""
+
+    def find_holder(self) -> Any:
+        """Return the cell or the namespace that has the value."""
+        if type(self.owner) is not FunctionType:
+            return vars(self.owner)
+        function = self.owner.__globals__.get(self.global_name, self.owner)
+        cells = dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True))
+        return cells.get(self.name, function.__globals__)
+
+
+def expose_variables(function: Callable[[], object], label: str, variables: list[Variable]) -> None:
+    """Call function, and let launches assign variables, which the code that it registers keeps using."""
+    variable_holders.update({(label, index): item.find_holder() for index, item in enumerate(variables)})
+    function()
+
+
+def _save_original(names: list[str], module: object) -> None:
+    value: Any = reduce(lambda owner, name: getattr(owner, name, None), names, module)
+    value = getattr(value, "__func__", getattr(value, "fget", value))
+    if hasattr(value, "__qualname__") and not is_user_code(value):
+        original_functions.setdefault(f"{getattr(value, '__module__', '')}:{value.__qualname__}", value)
 
 
 def index_members(modules: Mapping[str, object]) -> dict[str, Any]:
@@ -51,6 +88,8 @@ def run_setup(data: bytes) -> None:
     setup = msgpack.decode(data, type=Setup)
     assign_variables(setup.variables)
     enter_directory(setup.working_directory)
+    for module_name, *names in setup.replaced_paths:  # The setup may be the first to import the module.
+        wrapt.register_post_import_hook(partial(_save_original, names), module_name)
     with isolate_modules(setup.sources) as scope, preserve_global_generators(), restore_sent_options():
         pickle.loads(setup.function)()
         modules = {name: sys.modules[name] for name in scope.replaced_modules if name in sys.modules}

@@ -9,15 +9,19 @@ from functools import partial
 from typing import Any
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from reorder.driver.call_site import escape_surrogates, registered_setups
 from reorder.driver.frontend.item_mapping import map_items
 from reorder.driver.frontend.session import Session
+from reorder.primitives.payload import clear_packed_functions
 from reorder.user_code.client_settings import describe_unit_registry, select_variables, setup_unit_registries
 from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.handles import measure_pickle
+from reorder.user_code.iterator_changes import list_user_owners
 from reorder.user_code.process_state import get_working_directory
-from reorder.user_code.setups import Setup, index_members, setup_handles
+from reorder.user_code.setup_changes import call_setup, list_variables, setup_records
+from reorder.user_code.setups import Setup, expose_variables, index_members, setup_handles
 from reorder.user_code.user_modules import is_user_module
 
 MAX_SETUP_BYTES = 1 << 20
@@ -33,37 +37,43 @@ def register_setup(session: Session, function: Callable[[], object], resources: 
     with session.lock:
         session.raise_thread_error()
         session.sync()  # No earlier launch is dispatched again once it has committed.
-        setup, handles = _run_in_client(function)
+        setup, handles = _run_in_client(function, resources)
         _run_in_executors(setup, resources, session)
         _add_handles(handles, resources)
 
 
 def defer_setup(function: Callable[[], object], resources: ExitStack) -> Callable[[Session], None]:
     """Call function here. Return the rest of register_setup, which must precede the first launch."""
-    setup, handles = _run_in_client(function)
+    setup, handles = _run_in_client(function, resources)
     _add_handles(handles, resources)
     return partial(_run_in_executors, setup, resources)
 
 
-def _run_in_client(function: Callable[[], object]) -> tuple[bytes, _Handles]:
+def _run_in_client(function: Callable[[], object], resources: ExitStack) -> tuple[bytes, _Handles]:
     """Return the encoded Setup, and the handles that function has created."""
     if not callable(function):
         raise TypeError(f"function must be callable, not {type(function).__name__}")
     # The executors must start from the globals that the function has before its call.
-    data, manifest = pickle_with_modules(function)
     label = f"{getattr(function, '__qualname__', type(function).__name__)} ({secrets.token_hex(8)})"
-    variables, directory = select_variables(manifest), get_working_directory()
-    setup = msgpack.encode(Setup(escape_surrogates(label), data, manifest.sources, variables, directory))
-    if len(setup) > MAX_SETUP_BYTES:
+    variables = list_variables(list_user_owners(function))
+    data, manifest = pickle_with_modules(partial(expose_variables, function, label, variables))
+    environment = select_variables(manifest), get_working_directory()
+    setup = Setup(escape_surrogates(label), data, manifest.sources, *environment)
+    if (byte_count := len(msgpack.encode(setup))) > MAX_SETUP_BYTES:
         raise ValueError(
-            f"the setup function captures {len(setup):,} bytes, which exceeds "
+            f"the setup function captures {byte_count:,} bytes, which exceeds "
             f"MAX_SETUP_BYTES={MAX_SETUP_BYTES}. Let it load its data from a file"
         )
     names = ["__main__", *filter(is_user_module, list(sys.modules))]
     old_members = index_members(modules := {name: sys.modules[name] for name in names})
-    function()
+    record = call_setup(function, label, variables)
+    clear_packed_functions()
+    replaced_paths = tuple((*path, name) for path, name, _ in record.replacements)
+    data = msgpack.encode(replace(setup, replaced_paths=replaced_paths))
+    setup_records[data] = record
+    resources.callback(setup_records.pop, data)
     handles = _list_new_handles(old_members, index_members(modules))
-    return setup, [((label, *paths), value) for value, paths in handles]
+    return data, [((label, *paths), value) for value, paths in handles]
 
 
 def _run_in_executors(setup: bytes, resources: ExitStack, session: Session) -> None:
