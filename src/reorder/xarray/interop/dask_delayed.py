@@ -143,4 +143,4 @@ def _describe_call(task: Any, values: Graph) -> str:
     return f"{funcname(task.func)}({arguments}), key={task.key!r}"
 
 
-dask.base.named_schedulers["reorder"] = compute_graph
+dask.base.named_schedulers["reorder"] = compute_graph  # type: ignore[assignment]
