@@ -86,7 +86,7 @@ def test_renaming_on_a_late_server_raises(server_directory, renamed_path):
 def test_copy_that_precedes_the_opening_is_accepted(tmp_path):
     write_equally_dated_files(tmp_path)
     fingerprint = fingerprints.take_fingerprint(str(tmp_path / "old/a.nc"))
-    copy_fingerprint = fingerprint._replace(path=str(tmp_path / "new/a.nc"))
+    copy_fingerprint = fingerprint._replace(path=str(tmp_path / "new/a.nc"), host_id=0)
     copy_fingerprint.check()
     os.utime(tmp_path / "new/a.nc", (10**9, 10**9))
     with pytest.raises(SourceChangedError, match="was modified"):

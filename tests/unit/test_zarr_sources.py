@@ -75,7 +75,7 @@ def test_cached_failed_lookup_is_not_taken_for_an_absent_chunk(stored, monkeypat
 def test_copy_that_was_in_place_at_opening_is_accepted(stored):
     source = make_source(stored)
     fingerprint = source.snapshot.fingerprint
-    fingerprint = fingerprint._replace(state=(0, *fingerprint.state[1:]))
+    fingerprint = fingerprint._replace(state=(0, *fingerprint.state[1:]), host_id=0)
     other_host = snapshots.DirectorySnapshot(source.path, 0, fingerprint, source.snapshot.change_threshold)
     np.testing.assert_array_equal(type(source)(other_host, source.layout)[EVERYTHING], VALUES)
     os.rename(source.path, source.path + ".moved")

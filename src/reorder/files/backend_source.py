@@ -33,6 +33,7 @@ from reorder.files.posix.fingerprints import (
     take_fingerprint,
 )
 from reorder.files.remote_rasters import RemoteRaster, identify_remote_raster, is_vrt_name, open_source
+from reorder.files.source_protocol import VersionedSource
 from reorder.primitives.source_io import read_counter
 from reorder.user_code.assigned_globals import pickle_assigned_globals
 from reorder.user_code.cache_entries import entry_filter, list_plain_data
@@ -71,6 +72,10 @@ class ReaderIdentity(NamedTuple):
     absent_paths: tuple[str, ...] = ()
     """Files that the reader would use if they existed."""
     remote_raster: RemoteRaster | None = None
+
+    def list_directories(self) -> list[str]:
+        """Return the resolved directories below which the reader presumably opens files."""
+        return [os.path.realpath(path) for path, _ in self.change_thresholds if not _is_general(path)]
 
     @contextlib.contextmanager
     def check_read(self) -> Iterator[None]:
@@ -164,9 +169,12 @@ def list_raster_files(dataset: Any, visited: set[str]) -> set[str]:
     return visited
 
 
+def _is_general(directory: str) -> bool:
+    return any(Path(item).is_relative_to(directory) for item in (os.path.expanduser("~"), os.getcwd()))
+
+
 def _get_max_entry_count(directory: str) -> float:
-    is_general = any(Path(item).is_relative_to(directory) for item in (os.path.expanduser("~"), os.getcwd()))
-    return _MAX_SCANNED_ENTRIES if is_general else inf
+    return _MAX_SCANNED_ENTRIES if _is_general(directory) else inf
 
 
 def identify_reader(reader: object) -> ReaderIdentity:
@@ -210,7 +218,7 @@ def capture_reader_state(backend: object) -> tuple[bytes, ...] | None:
 
 
 @dataclass(frozen=True)
-class BackendSource:
+class BackendSource(VersionedSource):
     """The reader may have inputs that identity lacks, so a launch that reads it commits before it returns."""
 
     reader: Any
@@ -225,7 +233,8 @@ class BackendSource:
     @property
     def paths(self) -> tuple[str, ...]:
         remote_raster = self.identity.remote_raster
-        return (*self.identity.paths, *(remote_raster.paths if remote_raster else ()))
+        remote_paths = remote_raster.paths if remote_raster else ()
+        return (*self.identity.paths, *self.identity.list_directories(), *remote_paths)
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         packages, replacement = PackageState.instance, contextlib.ExitStack()

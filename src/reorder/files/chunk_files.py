@@ -34,6 +34,10 @@ class Snapshot(Protocol):
         """The resolved path or the URL of the array, without credentials."""
 
     @property
+    def other_paths(self) -> tuple[str, ...]:
+        """The files and directories outside path that hold chunks, such as an archive."""
+
+    @property
     def detects_changes(self) -> bool:
         """Whether read_files raises for every change, as Source.is_verified requires."""
 

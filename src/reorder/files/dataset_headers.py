@@ -6,7 +6,6 @@ import pickle
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import lru_cache, partial
-from operator import itemgetter
 from typing import Any
 
 import xarray as xr
@@ -16,6 +15,7 @@ from reorder.driver.frontend.result_collection import collect_results
 from reorder.driver.frontend.session import get_session
 from reorder.driver.launch import Launch
 from reorder.errors import SourceChangedError
+from reorder.files.netcdf3_header import check_file_length
 from reorder.files.posix.fingerprints import FileFingerprint, combine_clock_waits, take_fingerprint
 from reorder.files.posix.staging import wait_for_publications
 from reorder.primitives.execution import TaskContext, send_result
@@ -54,6 +54,7 @@ def _read_header(
 ) -> tuple[bytes | None, Any]:
     """Return the pickled lazy dataset and its summary. After an error the client opens the file."""
     with suppress(Exception), xr.open_dataset(path, **options) as dataset:
+        check_file_length(path)
         load_scalars(dataset)
         if len(data := pickle.dumps(dataset, protocol=5)) <= MAX_HEADER_BYTES:
             summary = None
@@ -108,15 +109,17 @@ class FileHeaders:
                 launch.add_stage(loop, kernel, (), (), takes_context=True)
 
         texts = collect_results(get_session(), "open_mfdataset", run_launch)
-        results = sorted([_decompress_object(base64.b64decode(text)) for text in texts], key=itemgetter(0))
-        self._batches: list[bytes] = [headers for _, headers, _ in results]
+        self._batches: dict[int, bytes] = {}
         self._decompress_batch = lru_cache(maxsize=1)(_decompress_object)
-        self.summaries = [summary for _, _, summaries in results for summary in summaries]
+        self.summaries: list[Any] = [None] * len(paths)
+        for text in texts:
+            batch, self._batches[batch], summaries = _decompress_object(base64.b64decode(text))
+            self.summaries[batch * size : batch * size + len(summaries)] = summaries
 
     def open_dataset(self, path: str) -> xr.Dataset:
         """Return what open_dataset(path, **options) gives."""
         batch, position = divmod(index := self._indices[path], self._batch_size)
-        if (data := self._decompress_batch(self._batches[batch])[position]) is not None:
+        if batch in self._batches and (data := self._decompress_batch(self._batches[batch])[position]):
             # Loading fingerprints the file again, so the comparison must follow it.
             dataset: xr.Dataset = pickle.loads(data)
             with suppress(SourceChangedError):

@@ -1,31 +1,24 @@
 """Applies elementwise decoding, such as unpacking, to the values that another source reads."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from importlib import import_module
-from typing import Any, Self
+from typing import Any
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from reorder.files.source_protocol import SourceWrapper
 from reorder.protocol.grid import Region
 
 Decoder = Callable[[NDArray[Any]], Any]
 
 
 @dataclass(frozen=True)
-class DecodedSource:
+class DecodedSource(SourceWrapper):
     source: Any
     decoders: tuple[Decoder, ...]
     """Applied in order. Each may modify its argument."""
-
-    @property
-    def path(self) -> str:
-        return str(self.source.path)
-
-    @property
-    def detects_changes(self) -> bool:
-        return bool(self.source.detects_changes)
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         values: NDArray[Any] = self.source[slices]
@@ -40,10 +33,8 @@ class DecodedSource:
         identity = self.source.identify_region(region) if hasattr(self.source, "identify_region") else None
         return identity and (identity, self.decoders)
 
-    def allow_changes(self, names: list[str]) -> tuple[Self, Region | None]:
-        """See dependents.PartlyChangeableSource."""
-        source, region = self.source.allow_changes(names)
-        return self if source is self.source else replace(self, source=source), region
+    def locate_region(self, region: Region) -> Region:
+        return region
 
 
 def mask_values(

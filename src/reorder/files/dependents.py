@@ -1,13 +1,8 @@
-"""Keeps the values of the live arrays that read a file, before a write changes that file.
+"""Keeps the values of the live arrays that read a file, before a write changes that file."""
 
-A source names its file or directory in the attribute path, or several files in paths. A source of files is
-affected as a whole.
-"""
-
-from bisect import bisect_left
 from collections.abc import Collection
 from math import prod
-from typing import Any, NamedTuple, Protocol, runtime_checkable
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -20,7 +15,7 @@ from reorder.errors import ClusterMemoryError, CorruptSourceError, SourceChanged
 from reorder.files.file_series import FileSeries, isolate_files
 from reorder.files.object_store.credentials import pack_source
 from reorder.files.patching import surround_patch
-from reorder.files.zarr_keys import is_at_or_below
+from reorder.files.source_protocol import FileChanges, VersionedSource
 from reorder.primitives.expressions import (
     Expression,
     Overlay,
@@ -40,14 +35,6 @@ from reorder.protocol.grid import (
 )
 
 
-@runtime_checkable
-class PartlyChangeableSource(Protocol):
-    """A source of many files."""
-
-    def allow_changes(self, names: list[str]) -> tuple[Any, Region | None]:
-        """Return a source that no longer reads the files in names, and the box of the values it lost."""
-
-
 class _Effect(NamedTuple):
     """What a write does to one source."""
 
@@ -65,7 +52,7 @@ def materialize_dependents(
 
     The caller must commit the session before it changes them.
     """
-    rewriter = _Rewriter(replaced_paths, sorted(changed_files))
+    rewriter = _Rewriter(FileChanges(replaced_paths, sorted(changed_files)))
     values = [(register, register.value) for register in session.get_registers() if register.value]
     # A smaller array can then share the patch of a larger one.
     for register, value in sorted(values, key=lambda item: -prod(item[1].expression.shape)):
@@ -89,9 +76,8 @@ def materialize_dependents(
 
 
 class _Rewriter:
-    def __init__(self, replaced_paths: Collection[str], changed_files: list[str]) -> None:
-        self._replaced_paths = replaced_paths
-        self._changed_files = changed_files
+    def __init__(self, changes: FileChanges) -> None:
+        self._changes = changes
         self._effects: dict[bytes, _Effect | None] = {}
         self._patches: dict[tuple[bytes, Region], Stored] = {}
         self._divided_series: dict[bytes, Expression | None] = {}
@@ -138,27 +124,18 @@ class _Rewriter:
             )
         return self._divided_series[leaf.source.data] or leaf
 
-    def _is_replaced(self, path: str) -> bool:
-        return any(is_at_or_below(path, prefix) for prefix in self._replaced_paths)
-
     def _find_effect(self, leaf: Source) -> _Effect | None:
         source = _load_source(leaf)
-        if any(map(self._is_replaced, getattr(source, "paths", ()))):
-            return _Effect(leaf.source, make_full_region(leaf.shape), is_readable=False)
-        if not (path := getattr(source, "path", "")):
-            return None
-        # "0" is the character after "/".
-        first, last = (bisect_left(self._changed_files, path + suffix) for suffix in "/0")
-        names = [file[len(path) + 1 :] for file in self._changed_files[first:last]]
-        if self._is_replaced(path) or (names and not isinstance(source, PartlyChangeableSource)):
-            return _Effect(leaf.source, make_full_region(leaf.shape), is_readable=False)
-        if not names:
+        if not isinstance(source, VersionedSource) or not any(map(self._changes.is_affected, source.paths)):
             return None
         try:
-            new_source, region = source.allow_changes(names)
+            result = source.allow_changes(self._changes)
         except SourceChangedError:
             # The store was replaced earlier, so this write changes nothing that source could read.
             return None
+        if result is None:
+            return _Effect(leaf.source, make_full_region(leaf.shape), is_readable=False)
+        new_source, region = result
         return None if new_source is source else _Effect(pack_source(new_source), region)
 
 

@@ -9,18 +9,24 @@ from reorder.files.posix.fingerprints import FileFingerprint, take_fingerprint
 
 
 def add_source_files(fingerprint: FileFingerprint, variable_path: str) -> FileFingerprint:
-    """Cover virtual and external sources too. HDF5 reads an absent virtual source as the fill value."""
-    names = set[str]()
+    """Cover links, virtual and external sources. HDF5 reads an absent virtual source as the fill value."""
+    names, holder_path = set[str](), fingerprint.path
     # The file may have another format, and h5py has no wheel for every Python.
     with (
         suppress(KeyError, ModuleNotFoundError, OSError),
         import_library("h5py").File(fingerprint.path) as file,
     ):
         dataset = get_dataset(file, variable_path)
+        holder_path = os.path.abspath(dataset.file.filename)  # Another file, behind an external link.
         names.update(name for name, _, _ in dataset.external or ())
         names.update(source.file_name for source in (dataset.virtual_sources() if dataset.is_virtual else ()))
-    paths = sorted(os.path.join(os.path.dirname(fingerprint.path), name) for name in names - {"."})
+    paths = sorted(os.path.join(os.path.dirname(holder_path), name) for name in names - {"."})
+    paths += [holder_path] if holder_path != fingerprint.path else []
     return fingerprint._replace(
-        sources=tuple(map(take_fingerprint, filter(os.path.exists, paths))),
+        # The variable may be chunked long after its opening. No file has a negative size.
+        sources=tuple(
+            source if fingerprint.is_opened_after(source) else source._replace(state=(0, -1, 0))
+            for source in map(take_fingerprint, filter(os.path.exists, paths))
+        ),
         absent_paths=tuple(path for path in paths if not os.path.exists(path)),
     )

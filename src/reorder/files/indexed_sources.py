@@ -10,6 +10,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.files.source_protocol import SourceWrapper
+from reorder.protocol.grid import Region
+
 MAX_SKIPPED_ELEMENTS = 1 << 20
 """A larger gap between two selected indices divides a read in two."""
 
@@ -17,7 +20,7 @@ AxisKey = int | range | NDArray[np.intp]
 
 
 @dataclass(frozen=True)
-class OuterSelection:
+class OuterSelection(SourceWrapper):
     source: Any
     key: tuple[AxisKey, ...]
     """The selected indices of each axis of source. None is negative, and an integer removes its axis."""
@@ -27,6 +30,16 @@ class OuterSelection:
         key = [range(item, item + 1) if isinstance(item, int) else item[next(parts)] for item in self.key]
         shape = [len(part) for part, item in zip(key, self.key, strict=True) if not isinstance(item, int)]
         return _read_outer(self.source, key).reshape(shape)
+
+    def locate_region(self, region: Region) -> Region | None:
+        ranges = []
+        for item, (start, stop) in zip(self.key, region, strict=True):
+            indices = np.arange(item.start, item.stop, item.step) if isinstance(item, range) else item
+            if not (positions := np.flatnonzero((start <= indices) & (indices < stop))).size:
+                return None
+            if not isinstance(item, int):
+                ranges.append((int(positions[0]), int(positions[-1]) + 1))
+        return tuple(ranges)
 
 
 def _read_outer(source: Any, key: list[Any]) -> NDArray[Any]:
@@ -60,7 +73,7 @@ def _get_bounding_slice(indices: range | NDArray[np.intp]) -> slice:
 
 
 @dataclass(frozen=True)
-class PointSelection:
+class PointSelection(SourceWrapper):
     source: Any
     key: tuple[NDArray[np.intp], ...]
     """For each axis of source, indices that are not negative. They are broadcast to the selection's shape."""
@@ -68,15 +81,30 @@ class PointSelection:
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         key = [np.asarray(indices[slices]) for indices in np.broadcast_arrays(*self.key)]
         # Only the axes along which the indices vary are searched, so a transposition builds no full index.
-        varying = [item[tuple(slice(None if stride else 1) for stride in item.strides)] for item in key]
-        axes = [np.unique(item, return_inverse=True) for item in varying]
+        axes = [np.unique(_remove_broadcasting(item), return_inverse=True) for item in key]
         values = _read_outer(self.source, [unique_indices for unique_indices, _ in axes])
         selected = values[tuple(positions for _, positions in axes)]
         return np.require(np.broadcast_to(selected, key[0].shape), requirements="W")
 
+    def locate_region(self, region: Region) -> Region | None:
+        key = np.broadcast_arrays(*self.key)
+        masks = [np.ones(length, bool) for length in key[0].shape]
+        for indices, (start, stop) in zip(map(_remove_broadcasting, key), region, strict=True):
+            if not (is_inside := (start <= indices) & (indices < stop)).any():
+                return None
+            for axis, mask in enumerate(masks):
+                mask &= is_inside.any(tuple(other for other in range(len(masks)) if other != axis))
+        if not all(mask.any() for mask in masks):
+            return None
+        return tuple((int(item[0]), int(item[-1]) + 1) for item in map(np.flatnonzero, masks))
+
+
+def _remove_broadcasting(indices: NDArray[np.intp]) -> NDArray[np.intp]:
+    return indices[tuple(slice(None if stride else 1) for stride in indices.strides)]
+
 
 @dataclass(frozen=True)
-class JoinedCharacters:
+class JoinedCharacters(SourceWrapper):
     """The byte strings whose characters are on the last axis of source."""
 
     source: Any
@@ -84,3 +112,6 @@ class JoinedCharacters:
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         characters = np.ascontiguousarray(self.source[(*slices, slice(None))])
         return characters.view(f"S{characters.shape[-1]}").reshape(characters.shape[:-1])
+
+    def locate_region(self, region: Region) -> Region:
+        return region[:-1]

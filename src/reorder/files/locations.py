@@ -93,6 +93,20 @@ def is_cache(file_system: Any) -> bool:
     return any(base.__name__ == "CachingFileSystem" for base in type(file_system).__mro__)
 
 
+def find_origin_url(file_system: Any, path: str) -> str:
+    """Return the resolved path or the URL, without credentials, of a file below all of fsspec's wrappers."""
+    if is_cache(file_system):
+        return find_origin_url(file_system.fs, file_system.fs._strip_protocol(path))
+    if hasattr(file_system, "sync_fs"):
+        return find_origin_url(file_system.sync_fs, path)
+    protocol = file_system.protocol if isinstance(file_system.protocol, str) else file_system.protocol[0]
+    if protocol == "dir":
+        return find_origin_url(file_system.fs, file_system._join(path).rstrip("/"))
+    if protocol == "file":
+        return os.path.realpath(str(file_system._strip_protocol(path)))
+    return remove_credentials(path if "://" in path else f"{protocol}://{path}")
+
+
 def remove_cache(store: FsspecStore) -> FsspecStore:
     """The file system below a cache has its connections on another event loop, so a new one is made."""
     inner = store.fs.fs

@@ -16,6 +16,7 @@ from reorder.errors import CorruptSourceError, SourceChangedError
 from reorder.files.hdf5_chunks import get_dataset, read_dataset
 from reorder.files.netcdf3_header import check_file_length
 from reorder.files.posix.fingerprints import FileFingerprint, read_status
+from reorder.files.source_protocol import VersionedSource
 from reorder.primitives.source_io import open_file_cache, read_counter
 from reorder.protocol.grid import Grid, Region, make_regular_chunks
 
@@ -39,7 +40,7 @@ def check_file_read(fingerprint: FileFingerprint) -> Iterator[None]:
 
 
 @dataclass(frozen=True)
-class NetcdfSource:
+class NetcdfSource(VersionedSource):
     """The stored values that a variable had when its file was opened."""
 
     fingerprint: FileFingerprint
@@ -54,7 +55,7 @@ class NetcdfSource:
 
     @property
     def paths(self) -> tuple[str, ...]:
-        return self.fingerprint.resolve_source_paths()
+        return self.path, *self.fingerprint.resolve_source_paths()
 
     @property
     def detects_changes(self) -> bool:

@@ -1,5 +1,6 @@
 """Gives each Zarr array of a dataset one source, however often and however late its variable is chunked."""
 
+import os
 from collections.abc import Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Self
@@ -8,6 +9,8 @@ from weakref import WeakSet
 import zarr
 from zarr.storage import FsspecStore, LocalStore, ObjectStore, ZipStore
 
+from reorder.files.locations import resolve_location
+from reorder.files.object_store.clients import make_client
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS
 from reorder.files.posix.fingerprints import combine_clock_waits, is_network_path
 from reorder.files.zarr_keys import is_at_or_below
@@ -21,6 +24,8 @@ class _Opening:
     """An attribute of an array. The copies of the array share it, and a pickle omits it."""
 
     source: ZarrSource | Exception | None = None
+    path = ""
+    """The name by which a write knows the array. The source of an Icechunk session has another."""
 
     def __deepcopy__(self, memo: Any) -> Self:
         return self
@@ -65,6 +70,13 @@ def _record_source(array: zarr.Array[Any]) -> None:
         _get_opening(array).source = error.with_traceback(None)
 
 
+def _get_path(array: zarr.Array[Any]) -> str:
+    location = resolve_location(array.store)[0]
+    if isinstance(location, str):
+        return os.path.realpath(os.path.join(location, array.path))
+    return make_client(location).get_url(array.path)
+
+
 def get_opened_source(array: zarr.Array[Any]) -> ZarrSource:
     """Return the recorded source of array, or else record one of its present contents."""
     if isinstance(source := (opening := _get_opening(array)).source, Exception):
@@ -72,15 +84,12 @@ def get_opened_source(array: zarr.Array[Any]) -> ZarrSource:
     if source is None:
         source = make_source(array)
         check_decoding_attributes(array)
-        opening.source = source
+        opening.source, opening.path = source, _get_path(array)
     return source
 
 
 def forget_sources(changed_paths: Collection[str]) -> None:
     """Call this before this program updates files in place. As in xarray, a lazy variable sees that."""
     for opening in list(_openings):
-        source = opening.source
-        if isinstance(source, ZarrSource) and any(
-            is_at_or_below(path, source.path) for path in changed_paths
-        ):
+        if opening.path and any(is_at_or_below(path, opening.path) for path in changed_paths):
             opening.source = None

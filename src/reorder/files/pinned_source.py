@@ -10,10 +10,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.files.indexed_sources import OuterSelection
+from reorder.files.source_protocol import SourceWrapper
 from reorder.primitives.expressions.file_reads import MAX_PIECE_ELEMENTS
 from reorder.primitives.pins import Pins, compute_chunk_digest
 from reorder.primitives.tiling import get_max_chunk, merge_runs
-from reorder.protocol.grid import Grid, decode_chunks, get_bounds, get_grid_shape, make_regular_chunks
+from reorder.protocol.grid import Grid, Region, decode_chunks, get_bounds, get_grid_shape, make_regular_chunks
 
 
 class CellLimits(NamedTuple):
@@ -68,7 +69,7 @@ def _join_ranges(ranges: Sequence[range]) -> range | NDArray[np.intp]:
 
 
 @dataclass(frozen=True)
-class PinnedSource:
+class PinnedSource(SourceWrapper):
     """Extends each read of source to whole cells, so that any two selections have comparable digests."""
 
     source: Any
@@ -84,6 +85,14 @@ class PinnedSource:
             return np.asarray(self.source[slices])
         axes = list(map(_find_spans, selection, map(get_bounds, self.cells)))
         return self._read_spans(axes, max(MAX_PIECE_ELEMENTS, 2 * prod(map(len, selection))))
+
+    def locate_region(self, region: Region) -> Region:
+        """A read of any other element of these cells would compare their digests."""
+        axes = [
+            _find_spans(range(*span), get_bounds(chunks))
+            for span, chunks in zip(region, self.cells, strict=True)
+        ]
+        return tuple((spans[0].cell.start, spans[-1].cell.stop) for spans in axes)
 
     def _read_spans(self, axes: list[list[_Span]], max_element_count: int) -> NDArray[Any]:
         element_count = prod(sum(len(span.cell) for span in spans) for spans in axes)

@@ -14,7 +14,9 @@ from numpy.typing import NDArray
 
 from reorder.errors import SourceChangedError
 from reorder.files.netcdf_variables import H5netcdfVariable
+from reorder.files.source_protocol import SourceWrapper
 from reorder.files.zarr_metadata import DECODING_ATTRIBUTES
+from reorder.protocol.grid import Region
 
 
 class HttpFileInfo(NamedTuple):
@@ -50,7 +52,7 @@ def read_packing(variable: Any) -> str:
 
 
 @dataclass(frozen=True)
-class PackingCheckedVariable:
+class PackingCheckedVariable(SourceWrapper):
     """New stored values with the packing of the opening would give values that the file never had."""
 
     source: Any
@@ -66,3 +68,6 @@ class PackingCheckedVariable:
                 f"the packing, fill value or units of {self.name} changed after it was opened; open it again"
             )
         return values
+
+    def locate_region(self, region: Region) -> Region:
+        return region

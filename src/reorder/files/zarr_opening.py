@@ -15,7 +15,7 @@ from zarr.storage import LocalStore, StorePath
 from reorder.errors import SourceChangedError
 from reorder.files.chunk_files import Snapshot
 from reorder.files.locations import Location, join_key, resolve_location
-from reorder.files.object_store.clients import make_client
+from reorder.files.object_store.clients import WrapperClient, make_client
 from reorder.files.object_store.event_loop import wait_for, wait_for_all, wait_for_both
 from reorder.files.object_store.nested_locks import (
     list_inner_clients,
@@ -100,7 +100,7 @@ def is_readable_by_tasks(array: zarr.Array[Any]) -> bool:
         return not array.dtype.hasobject
     try:
         client = make_client(location)
-        if not client.is_readable_by_tasks or type(client) is not StoreClient:
+        if not client.is_readable_by_tasks or type(client) not in (StoreClient, WrapperClient):
             return client.is_readable_by_tasks
         # A store that keeps its objects in this process is empty after unpickling.
         copy = StoreClient(pickle.loads(pickle.dumps(location)))

@@ -14,6 +14,7 @@ from reorder.errors import CorruptSourceError
 from reorder.files.blosc_ranges import ReadRange
 from reorder.files.chunk_files import ChunkFile, FileRead, Snapshot
 from reorder.files.posix.snapshots import DirectorySnapshot
+from reorder.files.source_protocol import FileChanges, VersionedSource
 from reorder.files.zarr_keys import is_metadata_key
 from reorder.files.zarr_layout import (
     ABSENT_CHUNK,
@@ -34,7 +35,7 @@ MAX_SHARD_READ_BYTES = 16 << 20
 
 
 @dataclass(frozen=True)
-class ZarrSource:
+class ZarrSource(VersionedSource):
     """The contents that an array had when it was opened."""
 
     snapshot: Snapshot
@@ -49,8 +50,7 @@ class ZarrSource:
 
     @property
     def paths(self) -> tuple[str, ...]:
-        """See dependents. The local files of which the chunks are parts."""
-        return getattr(self.snapshot, "paths", ())
+        return self.path, *self.snapshot.other_paths
 
     @property
     def detects_changes(self) -> bool:
@@ -84,8 +84,10 @@ class ZarrSource:
             if not self._is_released(cell):
                 yield self.layout.key_format.format(*cell.position)
 
-    def allow_changes(self, names: list[str]) -> tuple[Self, Region | None]:
-        """See dependents.PartlyChangeableSource."""
+    def allow_changes(self, changes: FileChanges) -> tuple[Self, Region | None] | None:
+        if changes.is_replaced(self.path) or any(map(changes.is_affected, self.snapshot.other_paths)):
+            return None
+        names = changes.list_changed_names(self.path)
         layout, snapshot = self.layout, self.snapshot.allow_changes(names)
         source = self if snapshot is self.snapshot else replace(self, snapshot=snapshot)
         pattern = re.compile(re.escape(layout.key_format).replace(re.escape("{}"), r"(\d+)"))

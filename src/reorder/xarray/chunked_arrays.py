@@ -23,7 +23,7 @@ from reorder.errors import ClusterError
 from reorder.primitives.payload import pack_object
 from reorder.primitives.tiling import unify_tiles
 from reorder.protocol.grid import Chunks, decode_chunks
-from reorder.xarray.compat.readers import is_file_reader, make_source_node
+from reorder.xarray.compat.readers import find_zarr_array, is_file_reader, make_source_node
 from reorder.xarray.storing import ArrayWrite, PendingWrite, write_through_client
 
 
@@ -57,6 +57,8 @@ def create_from_array(data: Any, chunks: Any) -> Any:
     if _wraps_array(data):
         return rechunk_array(data if type(data) is Array else data.get_duck_array(), chunks)
     if not is_file_reader(data):
+        # Loading data itself would fill the cache of its dataset, which would then miss later updates.
+        data = data if find_zarr_array(data) is None else data[(slice(None),) * data.ndim]
         return creation.asarray(np.asarray(data), chunks=chunks)
     tiles = normalize_chunks(chunks, data.shape, data.dtype)
     source = make_source_node(data, tiles)

@@ -10,9 +10,9 @@ from contextvars import ContextVar
 from typing import Any
 
 from zarr.abc.store import ByteRequest, Store
-from zarr.storage import FsspecStore, ObjectStore, ZipStore
+from zarr.storage import FsspecStore, ObjectStore, WrapperStore, ZipStore
 
-from reorder.files.locations import get_protocols, join_key
+from reorder.files.locations import get_protocols, join_key, resolve_location
 from reorder.files.object_store.fsspec_clients import (
     ArchiveMemberClient,
     FsspecClient,
@@ -150,6 +150,18 @@ class ZipClient(StoreClient):
         return str(get_file_state(self._path)[1:])
 
 
+class WrapperClient(StoreClient):
+    """The objects are named as in the wrapped store, because a reader or a writer may use that directly."""
+
+    store: WrapperStore[Any]
+
+    def get_url(self, key: str = "") -> str:
+        location = resolve_location(self.store._store)[0]
+        if isinstance(location, str):
+            return os.path.realpath(os.path.join(location, key))
+        return make_client(location).get_url(key)
+
+
 class IcechunkClient(StoreClient):
     """Tasks use a fork of a writable session, which keeps its contents whatever the session writes later."""
 
@@ -207,4 +219,6 @@ def make_client(store: Store) -> StoreClient:
         serialize_tar_reads()
         types = (_FSSPEC_CLIENTS[name] for name in get_protocols(store) if name in _FSSPEC_CLIENTS)
         return next(types, FsspecClient)(store)
+    if isinstance(store, WrapperStore):
+        return WrapperClient(store)
     return ObstoreClient(store) if isinstance(store, ObjectStore) else StoreClient(store)

@@ -19,7 +19,7 @@ from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Suf
 from zarr.storage import FsspecStore
 
 from reorder.files.backend_source import ReaderIdentity, identify_reader
-from reorder.files.locations import get_protocols, is_cache, join_key
+from reorder.files.locations import find_origin_url, get_protocols, is_cache, join_key
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_all, run_concurrently, wait_for
 from reorder.files.object_store.s3_transfers import (
     S3Transfers,
@@ -35,7 +35,6 @@ from reorder.files.object_store.store_client import (
 )
 from reorder.files.object_store.tar_members import serialize_tar_reads
 from reorder.primitives.block_store import Buffer, RangeRead
-from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.s3_variables import add_s3_variables
 
 MIN_THREADED_UPLOADS = 64
@@ -64,10 +63,7 @@ class FsspecClient(StoreClient):
     store: FsspecStore
 
     def get_url(self, key: str = "") -> str:
-        path = self.store.path.rstrip("/")
-        return join_key(
-            remove_credentials(path if "://" in path else f"{get_protocols(self.store)[0]}://{path}"), key
-        )
+        return join_key(find_origin_url(self.store.fs, self.store.path.rstrip("/")), key)
 
     @property
     def is_readable_by_tasks(self) -> bool:

@@ -128,9 +128,13 @@ class ObjectSnapshot:
         vars(self).update({name: state[name] for name in state.keys() & self.__dataclass_fields__})
 
     @property
-    def paths(self) -> tuple[str, ...]:
+    def other_paths(self) -> tuple[str, ...]:
         paths = [fingerprint.path for fingerprint in (self.fingerprints or {}).values()]
-        return (*paths, *(self.identity.paths if self.identity else ()))
+        if self.identity is None:
+            return tuple(paths)
+        # The directory of a store also holds its other arrays, so it counts only if path is not the array's.
+        is_located = os.path.isfile(f"{self.path}/{self.metadata_name}")
+        return (*paths, *self.identity.paths, *(() if is_located else self.identity.list_directories()))
 
     @property
     def detects_changes(self) -> bool:

@@ -18,7 +18,10 @@ from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
+from xxhash import xxh3_64_intdigest
+
 from reorder.errors import SourceChangedError
+from reorder.linux import read_boot_id
 
 _CLOCK_REALTIME_COARSE = 5
 """The Linux clock that sets file times. It lags the precise clock by up to one scheduler tick."""
@@ -53,11 +56,22 @@ class FileFingerprint(NamedTuple):
     sources: tuple["FileFingerprint", ...] = ()
     """Of the other files to which this one refers. absent_paths are those that did not exist."""
     absent_paths: tuple[str, ...] = ()
+    host_id: int = 0
+    """The result of _get_host_id at the opening."""
 
     @property
     def version(self) -> tuple[object, ...]:
         """Equal for two openings of the same contents."""
         return self.path, self.state, self.change_time, *(source.version for source in self.sources)
+
+    def has_stable_inodes(self) -> bool:
+        """Return whether this process sees the inode numbers of the opening, and so cannot have a copy."""
+        return self.host_id == _get_host_id() and not is_network_path(self.path)
+
+    def is_opened_after(self, other: "FileFingerprint") -> bool:
+        """Return whether the file of other was not changed after this opening, as far as one clock tells."""
+        max_change_time = self.opening_time + 2 * _MAX_TICK_NANOSECONDS
+        return (other.change_time or 0) <= max_change_time or is_network_path(other.path)
 
     def resolve_source_paths(self) -> tuple[str, ...]:
         return tuple(os.path.realpath(source.path) for source in self.sources)
@@ -88,6 +102,8 @@ class FileFingerprint(NamedTuple):
 
     def _was_moved(self) -> bool:
         """A server's times cannot be compared with opening_time, but all hosts see the same ctime."""
+        if self.has_stable_inodes():
+            return True
         status = os.stat(self.path)
         if _is_network_mount(status.st_dev) and self.change_time not in (None, status.st_ctime_ns):
             return True
@@ -95,6 +111,12 @@ class FileFingerprint(NamedTuple):
             was_moved_after(item, self.opening_time - _get_truncation_error(item.st_ctime_ns))
             for item in map(os.lstat, (Path(self.path), *Path(self.path).parents))
         )
+
+
+@cache
+def _get_host_id() -> int:
+    """Equal for processes in which a path names the same file."""
+    return xxh3_64_intdigest(f"{read_boot_id()} {os.readlink('/proc/self/ns/mnt')}".encode())
 
 
 def _get_truncation_error(file_time: int) -> int:
@@ -139,7 +161,8 @@ def take_fingerprint(path: str) -> FileFingerprint:
         not _is_from_earlier_tick(path, status) or abs(now - file_time) < _MAX_CLOCK_SKEW_NANOSECONDS
     ):
         _wait_for_server_tick(file_time)
-    return FileFingerprint(path, (status.st_ino, status.st_size, file_time), opening_time, status.st_ctime_ns)
+    state = status.st_ino, status.st_size, file_time
+    return FileFingerprint(path, state, opening_time, status.st_ctime_ns, host_id=_get_host_id())
 
 
 def _is_from_earlier_tick(path: str, status: os.stat_result) -> bool:

@@ -66,6 +66,10 @@ class DirectorySnapshot:
         return thresholds.select_threshold(path, follows_link)
 
     @property
+    def other_paths(self) -> tuple[str, ...]:
+        return ()
+
+    @property
     def detects_changes(self) -> bool:
         return True
 
@@ -114,6 +118,8 @@ class DirectorySnapshot:
         with report_removal(self.path):
             if read_status(self.path).st_ino == self.inode:
                 return
+            if self.inode is not None and self.fingerprint.has_stable_inodes():
+                raise make_change_error(self.path, exists=True)
         self.fingerprint.check()
 
     def _check_change_time(self, name: str, change_time: int, follows_link: bool = True) -> None:

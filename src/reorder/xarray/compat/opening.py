@@ -31,7 +31,7 @@ from reorder.files.zarr_overlay import OverlayStore
 from reorder.xarray.compat.many_files import open_in_tasks
 from reorder.xarray.compat.patching import Original, Patch
 from reorder.xarray.compat.readers import find_zarr_array, prepare_sources, record_identity
-from reorder.xarray.compat.replaced_files import RefusingOpener, file_managers
+from reorder.xarray.compat.replaced_files import RefusingOpener, register_manager
 
 MIN_DISTRIBUTED_FILE_COUNT = 64
 """Fewer files are opened by the client in less time than an executor takes to import xarray."""
@@ -177,7 +177,7 @@ def create_file_manager(original: Original, manager: Any, opener: Any, *args: An
             options["manager_id"] = fingerprint.version
     original(manager, opener, *args, **options)
     if FINGERPRINT_ATTRIBUTE in vars(manager):
-        file_managers[manager] = fingerprint
+        register_manager(manager, fingerprint)
         check_file_length(args[0])
 
 

@@ -11,9 +11,9 @@ import re
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from importlib import import_module
-from typing import Any
+from typing import Any, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,6 +27,7 @@ from reorder.files.decoding import DecodedSource
 from reorder.files.gdal_options import capture_gdal_credentials, capture_gdal_options
 from reorder.files.hdf5_chunks import has_known_filters
 from reorder.files.hdf5_sources import add_source_files
+from reorder.files.locations import find_origin_url
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
 from reorder.files.object_store.credentials import capture_user_object, pack_source
 from reorder.files.object_store.store_client import (
@@ -53,6 +54,7 @@ from reorder.files.reader_conversion import (
 )
 from reorder.files.remote_netcdf import HttpFileInfo, PackingCheckedVariable, make_http_info, read_packing
 from reorder.files.remote_rasters import get_opener
+from reorder.files.source_protocol import FileChanges, VersionedSource
 from reorder.files.zarr_metadata import get_chunk_grid
 from reorder.files.zarr_opening import is_readable_by_tasks
 from reorder.files.zarr_source import ZarrSource
@@ -60,7 +62,7 @@ from reorder.primitives.expressions import Source
 from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.source_io import read_counter
 from reorder.primitives.tiling import make_single_tile
-from reorder.protocol.grid import Grid, get_grid_shape
+from reorder.protocol.grid import Grid, Region, get_grid_shape
 from reorder.protocol.version import encode_dtype
 
 _IDENTITY_ATTRIBUTE = "_reorder_identity"
@@ -131,12 +133,25 @@ class DirectZarrArray(BackendArray):
 
 
 @dataclass(frozen=True)
-class ReaderSource:
+class ReaderSource(VersionedSource):
     """A reader that decodes another source as it reads. Release 0.2 left path empty for any other reader."""
 
     reader: Any
     path: str = ""
     detects_changes: bool = False
+
+    @property
+    def paths(self) -> tuple[str, ...]:
+        source = get_wrapper_chain(self.reader)[-1]
+        source = source.source if isinstance(source, DirectZarrArray) else source
+        return source.paths if self.path else ()
+
+    def allow_changes(self, changes: FileChanges) -> tuple[Self, Region | None] | None:
+        """A wrapper of xarray that reader_conversion does not know may move any element."""
+        result = self.reader.allow_changes(changes) if isinstance(self.reader, VersionedSource) else None
+        if result is None:
+            return None
+        return self if result[0] is self.reader else replace(self, reader=result[0]), result[1]
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         read_counter.has_unverified_read |= not self.path
@@ -144,7 +159,7 @@ class ReaderSource:
 
 
 @dataclass(frozen=True)
-class FileSource:
+class FileSource(VersionedSource):
     """A reader of one local file through one of xarray's backends. The file is open only during a read."""
 
     reader: Any
@@ -155,7 +170,7 @@ class FileSource:
 
     @property
     def paths(self) -> tuple[str, ...]:
-        return self.fingerprint.resolve_source_paths()
+        return self.path, *self.fingerprint.resolve_source_paths()
 
     @property
     def detects_changes(self) -> bool:
@@ -174,7 +189,7 @@ class FileSource:
 
 
 @dataclass(frozen=True)
-class FileObjectSource:
+class FileObjectSource(VersionedSource):
     """A reader of a file that fsspec has opened, and opens again in each process."""
 
     reader: Any
@@ -191,7 +206,7 @@ class FileObjectSource:
 
     @property
     def paths(self) -> tuple[str, ...]:
-        return (os.path.realpath(self.path),) if os.path.isabs(self.path) else ()
+        return (find_origin_url(self.file_system, self.file_path),)
 
     @property
     def detects_changes(self) -> bool:
@@ -414,8 +429,7 @@ def make_reader_source(reader: Any, tiles: Grid | None = None) -> tuple[object, 
     fingerprint = _take_opened_fingerprint(manager, path)
     name = getattr(backend, "variable_name", "")
     variable_path = os.path.join("/", getattr(datastore, "_group", None) or "", name)
-    if (variable := opened_variables.get({}).get(name)) is None or not variable.encoding.get("chunksizes"):
-        fingerprint = add_source_files(fingerprint, variable_path)
+    fingerprint = add_source_files(fingerprint, variable_path)
     if type(backend).__name__ != "NetCDF4ArrayWrapper":
         # The backend opens the path that it was given, so the fingerprint must follow the same links.
         converted = _convert_reader(reader)
@@ -423,7 +437,7 @@ def make_reader_source(reader: Any, tiles: Grid | None = None) -> tuple[object, 
         closer = None if is_closing else datastore or manager
         return FileSource(converted, fingerprint.path, closer, fingerprint._replace(path=path)), None
     is_auto_complex = bool(manager._kwargs.get("auto_complex"))
-    if variable is not None:
+    if (variable := opened_variables.get({}).get(name)) is not None:
         chunk_shape, filters = variable.encoding.get("chunksizes"), variable.encoding
     else:
         with backend.datastore.lock:

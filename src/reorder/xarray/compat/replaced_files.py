@@ -1,20 +1,24 @@
-"""Keeps the lazy variables of a dataset from reopening a file that a write of this program has replaced.
+"""Keeps the lazy variables of a dataset from reopening a file that has been replaced.
 
 xarray alone refuses such a write while the file is open. After a staged write the open handle still reads the
 old values, until the dataset is closed or xarray's cache evicts the handle.
 """
 
+import os
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any, NoReturn
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet, WeakValueDictionary
 
 from reorder.errors import SourceChangedError
 from reorder.files.posix.fingerprints import FileFingerprint
 
 file_managers: WeakKeyDictionary[Any, FileFingerprint] = WeakKeyDictionary()
 """xarray's file managers that read a local file."""
+_managers_by_inode: WeakValueDictionary[int, WeakSet[Any]] = WeakValueDictionary()
+_GROUP_ATTRIBUTE = "_reorder_inode_managers"
+"""Of a file manager. It keeps an entry of _managers_by_inode alive."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -32,6 +36,32 @@ class RefusingOpener:
 
     def __hash__(self) -> int:
         return hash(self.opener)
+
+
+def register_manager(manager: Any, fingerprint: FileFingerprint) -> None:
+    """Call this before manager opens its file.
+
+    HDF5 gives a new handle the cached metadata of any open one with the same inode, which cp keeps.
+    """
+    group = _managers_by_inode.setdefault(fingerprint.state[0], WeakSet())
+    for other in list(group):
+        old = file_managers[other]
+        is_current = (old.state, old.change_time) == (fingerprint.state, fingerprint.change_time)
+        if is_current or not _is_hdf5_alias(old, fingerprint):
+            continue
+        if old.state != fingerprint.state and not isinstance(other._opener, RefusingOpener):
+            other._opener = RefusingOpener(other._opener, old)
+        other.close()
+        group.discard(other)
+    file_managers[manager], vars(manager)[_GROUP_ATTRIBUTE] = fingerprint, group
+    group.add(manager)
+
+
+def _is_hdf5_alias(old: FileFingerprint, new: FileFingerprint) -> bool:
+    """A handle of another format shares nothing, and stays usable while its file grows."""
+    with suppress(OSError), open(old.path, "rb") as file:
+        return os.path.samefile(old.path, new.path) and file.read(4) == b"\x89HDF"
+    return False
 
 
 @contextmanager

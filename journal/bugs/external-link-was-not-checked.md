@@ -1,0 +1,9 @@
+# A variable behind an HDF5 external link took new values
+
+- **Found by:** connector test
+- **Symptom:** After the linked file was replaced, an open array had its values.
+- **Cause:** Only virtual and external sources were fingerprinted, only for variables without chunks, and only when the variable was chunked.
+- **Fix:** The file that holds the dataset is fingerprinted too. A local source whose `ctime` follows the opening counts as changed.
+- **Failed attempts:** None.
+- **Cost:** h5py opens the file once for each chunked variable too.
+- **Test:** `tests/integration/test_reopened_files.py`: `test_replaced_file_behind_an_external_link_is_detected`.
