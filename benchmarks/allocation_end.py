@@ -10,6 +10,7 @@ import sys
 import time
 from contextlib import suppress
 from itertools import count
+from pathlib import Path
 from tempfile import TemporaryDirectory
 from threading import Timer
 from typing import Any
@@ -88,12 +89,13 @@ def measure_resumption(kind: str, mebibytes: int, interval: float, kill_seconds:
 @click.option("--kill-seconds", type=click.FloatRange(min=0), default=20, show_default=True)
 @click.option("--in-namespace", is_flag=True, hidden=True)
 def main(in_namespace: bool, **options: Any) -> None:
-    if not in_namespace:
-        print_line(run_with_slurm("benchmarks.allocation_end", *sys.argv[1:], "--in-namespace").strip())
-        return
     with TemporaryDirectory(ignore_cleanup_errors=True) as directory:
-        start_slurm(directory)
-        print(json.dumps(measure_resumption(**options)))
+        if in_namespace:
+            start_slurm(directory)
+            print(json.dumps(measure_resumption(**options)))
+        else:
+            arguments = ["benchmarks.allocation_end", *sys.argv[1:], "--in-namespace"]
+            print_line(run_with_slurm(*arguments, directory=Path(directory), timeout=None).strip())
 
 
 if __name__ == "__main__":

@@ -93,7 +93,9 @@ def run_notebook(directory):
 
 @pytest.mark.long
 def test_run_resumes_on_fewer_nodes_after_the_wall_time(tmp_path):
-    assert "The result is correct." in run_with_slurm("tests.integration.test_hpc_guide", tmp_path)
+    assert "The result is correct." in run_with_slurm(
+        "tests.integration.test_hpc_guide", tmp_path, directory=tmp_path
+    )
 
 
 if __name__ == "__main__":

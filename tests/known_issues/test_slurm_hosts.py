@@ -19,13 +19,27 @@ from tests.slurm_support import ROOT_DIRECTORY, run_with_slurm, start_slurm
 from tests.support import wait_until
 
 
+def crash_processes(roots):
+    processes = [process for root in roots for process in (root, *root.children(recursive=True))]
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):  # None of them can react.
+        for process in processes:
+            with suppress(psutil.NoSuchProcess):
+                process.send_signal(signal_number)
+
+
+def set_host_down(name):
+    subprocess.run(["scontrol", "update", f"nodename={name}", "state=down", "reason=test"], check=True)
+
+
 def run_job(directory, submitter, victim):
     """Print the state of the job after the failure of victim."""
     start_slurm(directory)
     command = f"{sys.executable} -m reorder slurm --executors-per-node 1 --memory-limit 128MiB"
     manual = (ROOT_DIRECTORY / "docs/operations/batch.md").read_text().replace("reorder slurm", command)
     if submitter == "sbatch":
-        script = re.search(r"#!/bin/sh\n#SBATCH[^`]*", manual)[0]
+        script = re.search(r"#!/bin/sh\n#SBATCH[^`]*", manual)[0].replace(
+            "\nsrun", "\necho $$ > batch.pid\nsrun"
+        )
         subprocess.run(["sbatch", "--nodes=4"], input=script, text=True, check=True)
     else:
         script = re.search(r"setsid salloc [^`]*2>&1", manual)[0].replace("--nodes=600", "--nodes=4")
@@ -35,15 +49,20 @@ def run_job(directory, submitter, victim):
     with ro.connect("cluster.json") as client:
         client.publish("x", ro.arange(1000, chunks=50).persist())
     if victim == "login host":
-        processes = [psutil.Process(shell.pid), *psutil.Process(shell.pid).children(recursive=True)]
-        for signal_number in (signal.SIGSTOP, signal.SIGKILL):  # None of them can react.
-            for process in processes:
-                process.send_signal(signal_number)
+        crash_processes([psutil.Process(shell.pid)])
+    elif victim == "batch host":
+        lock_path = next(Path().glob("reorder-*/coordinator-0/process.lock"))
+        pids = [Path("n0.pid").read_text(), Path("batch.pid").read_text(), lock_path.read_text().split()[1]]
+        slurmd, *tasks = (psutil.Process(int(pid)) for pid in pids)
+        crash_processes(
+            [slurmd, *(task.parents()[-2] for task in tasks)]
+        )  # Each slurmstepd is a child of init.
+        set_host_down("n0")  # As after SlurmdTimeout.
     elif victim == "node process":
         path = next(path for path in Path().glob("reorder-*") if not any(path.glob("coordinator-*")))
         os.kill(int((path / "node-0/process.lock").read_text().split()[1]), 9)
     else:
-        subprocess.run(["scontrol", "update", f"nodename={victim}", "state=down", "reason=test"], check=True)
+        set_host_down(victim)
     time.sleep(8)
     subprocess.run(["squeue", "--noheader", "--format=%T"], check=True)
     with suppress(FileNotFoundError, ro.ClusterError), ro.connect("cluster.json") as client:
@@ -57,15 +76,18 @@ def run_job(directory, submitter, victim):
         ("salloc", "n0"),
         ("salloc", "login host"),
         ("sbatch", "node process"),
+        ("sbatch", "batch host"),
         pytest.param(
             "sbatch",
             "n0",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is the batch host"),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="its slurmd kills the script"),
         ),
     ],
 )
 def test_job_survives_the_failure_of_one_host(tmp_path, submitter, victim):
-    output = run_with_slurm("tests.known_issues.test_slurm_hosts", tmp_path, submitter, victim)
+    output = run_with_slurm(
+        "tests.known_issues.test_slurm_hosts", tmp_path, submitter, victim, directory=tmp_path
+    )
     assert "RUNNING" in output and "sum=499500" in output
 
 
