@@ -12,7 +12,7 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 COMMAND_NAMES = ("sbatch", "squeue", "scancel", "qsub", "qstat", "qdel")
@@ -34,10 +34,10 @@ class StubScheduler:
         monkeypatch.setenv("STUB_SCHEDULER_DIRECTORY", str(self.directory))
         self.configure()
 
-    def configure(self, max_running_count=100, rejection="", overtime=0):
+    def configure(self, max_running_count=100, rejection="", overtime=0, reason="Resources"):
         """A job is killed overtime seconds after its wall time. Use that with check_run_times."""
         settings = {"max_running_count": max_running_count, "rejection": rejection, "overtime": overtime}
-        self._write("settings", settings)
+        self._write("settings", settings | {"reason": reason})
 
     def get_jobs(self):
         """Return the jobs by number, in order of submission."""
@@ -57,6 +57,15 @@ class StubScheduler:
     def end_jobs(self, numbers, state="CANCELLED", signal_number=signal.SIGTERM):
         for number in numbers:
             self._write(f"end-{number}", [state, signal_number])
+
+    def report_walltime(self, numbers, seconds):
+        """Change the limit that the listings show for running jobs. It is not enforced."""
+        for number in numbers:
+            self._write(number, self._read(number) | {"walltime": seconds})
+
+    def signal_jobs(self, numbers, signal_number):
+        for number in numbers:
+            self._signal_job(self._read(number)["pid"], signal_number)
 
     def submit_job(self, script):
         if rejection := self._read("settings")["rejection"]:
@@ -83,20 +92,22 @@ class StubScheduler:
             variables = {"SLURM_JOB_ID": str(number), "PBS_JOBID": f"{number}{PBS_SUFFIX}"}
             with open(log_path, "w") as log:
                 process = subprocess.Popen(["bash", path], stdout=log, stderr=log, env=os.environ | variables)
-            self._write(number, job := job | {"state": "RUNNING", "start_time": time.time()})
+            self._write(
+                number, job := job | {"state": "RUNNING", "start_time": time.time(), "pid": process.pid}
+            )
             while process.poll() is None and not end_path.exists():
                 time.sleep(0.05)
                 if time.time() > job["start_time"] + job["walltime"] + self._read("settings")["overtime"]:
                     self.end_jobs([number], "TIMEOUT", signal.SIGKILL)
             if process.poll() is None:
-                self._signal_job(process, self._read(f"end-{number}")[1])
+                self._signal_job(process.pid, self._read(f"end-{number}")[1])
             state = "FAILED" if process.wait() else "COMPLETED"
             job["run_time"] = time.time() - job["start_time"]
         self._write(number, job | {"state": self._read(f"end-{number}")[0] if end_path.exists() else state})
 
-    def _signal_job(self, process, signal_number):
+    def _signal_job(self, script_pid, signal_number):
         """Signal the script and its descendants, as a scheduler does."""
-        pids = [process.pid]
+        pids = [script_pid]
         for pid in pids:
             with suppress(OSError):
                 pids += map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())
@@ -116,6 +127,21 @@ class StubScheduler:
         path = self.directory / f"{name}.{os.getpid()}.new"
         path.write_text(json.dumps(value))
         path.replace(self.directory / f"{name}.json")
+
+
+@contextmanager
+def install_stub_scheduler(directory, monkeypatch):
+    """directory also becomes the home and temporary directory. The end of the block kills every job."""
+    scheduler = StubScheduler(directory / "scheduler")
+    scheduler.install_commands(monkeypatch)
+    monkeypatch.setenv("HOME", str(directory))
+    monkeypatch.setenv("TMPDIR", str(directory))
+    yield scheduler
+    scheduler.end_jobs(scheduler.get_jobs(), signal_number=signal.SIGKILL)
+    deadline = time.monotonic() + 60
+    while scheduler.count_active_jobs():
+        assert time.monotonic() < deadline, scheduler.get_states()
+        time.sleep(0.05)
 
 
 def get_max_startup_time(cluster):
@@ -161,7 +187,7 @@ def run_command(name, *arguments):
     else:
         for number, job in scheduler.get_jobs().items():
             elapsed = format_clock(time.time() - job.get("start_time", time.time()))
-            reason = "Resources" if job["state"] == "PENDING" else "None"
+            reason = scheduler._read("settings")["reason"] if job["state"] == "PENDING" else "None"
             print(f"{number}|{job['state']}|{elapsed}|{format_clock(job['walltime'])}|{reason}")
 
 

@@ -20,9 +20,9 @@ import pytest
 import xarray as xr
 
 import reorder as ro
-from reorder.coordinator.admin import drain_nodes
+from reorder.coordinator.admin import drain_nodes, request_shutdown
 from reorder.errors import SHUTDOWN_MESSAGE
-from tests.batch_support import StubScheduler, check_run_times, get_max_startup_time
+from tests.batch_support import check_run_times, get_max_startup_time, install_stub_scheduler
 from tests.slurm_support import ROOT_DIRECTORY
 from tests.support import wait_until
 
@@ -32,13 +32,8 @@ CLUSTER_TYPES = pytest.mark.parametrize("cluster_type", [ro.SlurmCluster, ro.PBS
 
 @pytest.fixture
 def scheduler(tmp_path, monkeypatch):
-    scheduler = StubScheduler(tmp_path / "scheduler")
-    scheduler.install_commands(monkeypatch)
-    monkeypatch.setenv("HOME", str(tmp_path))
-    monkeypatch.setenv("TMPDIR", str(tmp_path))
-    yield scheduler
-    scheduler.end_jobs(scheduler.get_jobs(), signal_number=signal.SIGKILL)
-    wait_until(lambda: not scheduler.count_active_jobs())
+    with install_stub_scheduler(tmp_path, monkeypatch) as scheduler:
+        yield scheduler
 
 
 @pytest.fixture
@@ -373,13 +368,44 @@ def test_jobs_end_with_a_killed_program(scheduler, victim):
     assert scheduler.get_states() == ["CANCELLED" if victim == "program" else "FAILED"] * 3
 
 
-def test_jobs_end_with_a_killed_controller(start_cluster, scheduler, caplog):
-    scheduler.configure(max_running_count=0)
+def kill_controller(cluster):
+    os.kill(cluster._controller.pid, signal.SIGKILL)
+
+
+@pytest.mark.long
+def test_killed_controller_loses_nothing_and_is_restarted(start_cluster, scheduler, caplog):
     cluster = start_cluster(n_workers=2, log_directory="${HOME}/logs")
     assert cluster.log_directory == Path.home() / "logs"
-    os.kill(cluster._controller.pid, signal.SIGKILL)
+    with ro.connect(cluster) as client:
+        x = ro.map_blocks(ro.declare_irreproducible(lambda tile: tile), make_array(), dtype=int)
+        client.sync()
+        kill_controller(cluster)
+        cluster.scale(3)  # The request is repeated for the next process.
+        kill_controller(cluster)
+        scheduler.end_jobs([1], "NODE_FAIL", signal.SIGKILL)
+        check_array(x)
+        wait_until(lambda: get_job_ids(cluster) == {"2", "3", "4"}, timeout=120)
+        check_array(x)
+    assert scheduler.get_states() == ["NODE_FAIL", "RUNNING", "RUNNING", "RUNNING"]
+    assert "exited with status -9, and is restarted" in caplog.text
+
+
+def test_jobs_are_cancelled_at_close_although_the_controller_was_killed(start_cluster, scheduler):
+    scheduler.configure(max_running_count=0)
+    cluster = start_cluster(n_workers=2)
+    kill_controller(cluster)
+    cluster.close()
     wait_until(lambda: scheduler.get_states() == ["CANCELLED"] * 2)
-    assert "exited with status -9" in caplog.text
+
+
+def test_jobs_are_cancelled_after_the_coordinators_have_stopped(start_cluster, scheduler):
+    scheduler.configure(max_running_count=0)
+    cluster = start_cluster(n_workers=2)
+    os.kill(cluster._controller.pid, signal.SIGTERM)
+    request_shutdown(cluster.connection)
+    wait_until(lambda: scheduler.get_states() == ["CANCELLED"] * 2)
+    with pytest.raises(ro.ClusterError, match="the cluster is closed"):
+        cluster.scale(1)
 
 
 @pytest.mark.long

@@ -8,14 +8,15 @@ import sys
 import pytest
 from jupyter_client.manager import start_new_kernel
 
-from tests.slurm_support import ROOT_DIRECTORY, run_with_slurm, start_slurm
+from tests.slurm_support import ROOT_DIRECTORY, run_cell, run_with_slurm, start_slurm
 from tests.support import wait_until
 
 CELLS = [
     """
-import subprocess, pytest, reorder as ro
-from reorder.deploy.batch.schedulers import parse_clock
+import os, subprocess, pytest, reorder as ro
+from reorder.deploy.batch.schedulers import parse_clock, read_umask
 from tests.batch_support import check_run_times, get_max_startup_time
+os.umask(0o027)
 options = dict(cores=1, memory="1GiB", walltime="00:01:00")
 with pytest.raises(ro.ClusterError, match="[Ii]nvalid partition"):
     ro.SlurmCluster(2, queue="missing", **options)
@@ -42,7 +43,13 @@ with pytest.raises(TimeoutError, match="job 5: PENDING"):
 x = x + 1
 cluster.scale(2)
 assert len(cluster.get_status().members) == 2
-assert (cluster.log_directory / "reorder-1.out").exists()
+assert (cluster.log_directory / "reorder-1.out").stat().st_mode & 0o777 == 0o600
+assert cluster.log_directory.stat().st_mode & 0o777 == 0o700
+assert ro.map(lambda _: read_umask(), [0]) == ["0027"]
+found_ids = cluster._template.scheduler.find_jobs(cluster._template.request.token)
+assert {job.job_id for job in cluster.get_jobs() if job.phase.value == "serving"} <= set(found_ids)
+assert not cluster._template.scheduler.find_jobs("reorder")
+os.kill(cluster._controller.pid, 9)
 """,
     """
 def get_job_ids():
@@ -71,8 +78,7 @@ def run_notebook(directory):
     manager, client = start_new_kernel()
     client.execute_interactive(f"import sys; sys.path.append({str(ROOT_DIRECTORY)!r})")
     for cell in CELLS:
-        reply = client.execute_interactive(cell)["content"]
-        assert reply["status"] == "ok", reply
+        run_cell(client, cell)
     os.kill(manager.provisioner.pid, signal.SIGKILL)
     wait_until(lambda: not list_job_states(), timeout=20)
     print("\nstates:", *sorted(set(list_job_states("--states=all"))))
@@ -81,7 +87,7 @@ def run_notebook(directory):
 @pytest.mark.long
 def test_loop_outlives_three_generations_of_jobs(tmp_path):
     assert "states: CANCELLED COMPLETED\n" in run_with_slurm(
-        "tests.integration.test_slurm_notebook", tmp_path
+        "tests.integration.test_slurm_notebook", tmp_path, directory=tmp_path
     )
 
 

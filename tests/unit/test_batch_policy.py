@@ -4,15 +4,19 @@ import subprocess
 from pathlib import Path
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from reorder.coordinator.shard_map import update_shard_map
 from reorder.deploy.batch import policy, schedulers
 from reorder.deploy.batch.job_script import JobTemplate
+from reorder.deploy.batch.progress import LaunchProgress
 from reorder.deploy.batch.schedulers import JobReport, PBSScheduler, SlurmScheduler
 from reorder.deploy.batch.state import Job, JobTable, Phase
+from reorder.driver.entry import EntryState
 from reorder.errors import ClusterError
 from reorder.protocol.cluster import Member
+from reorder.protocol.tree import TASK_DIGEST_DTYPE
 
 QSTAT_OUTPUT = """Job Id: 11.server
     Job_Name = reorder
@@ -190,3 +194,51 @@ def test_script_with_an_epilogue_waits_for_the_nodes_and_has_their_status(node_c
     template = JobTemplate(SlurmScheduler(), request, 1, "", [], [], [], ["echo end"], python_command, [])
     result = schedulers.run_command(["bash"], template.render_script(1))
     assert (result.returncode, result.stdout) == (expected_status, "end\n")
+
+
+def test_progress_is_a_task_that_has_finished_in_no_earlier_epoch():
+    progress = LaunchProgress()
+
+    def check_dispatch(tiles, position=5):
+        digests = bytearray(np.array([(0, tile, 1) for tile in tiles], TASK_DIGEST_DTYPE).tobytes())
+        fields = {
+            "position": position,
+            "task_digests": digests,
+            "origin": True,
+            "state": EntryState.DISPATCHED,
+        }
+        return progress.check_entries(
+            [SimpleNamespace(summary=SimpleNamespace(tile_count=len(tiles)), **fields)]
+        )
+
+    assert check_dispatch([]) and check_dispatch([0, 1, 2, 3])
+    assert not check_dispatch([]) and not check_dispatch([1, 2])
+    assert check_dispatch([4])
+    assert not check_dispatch([9], position=4) and not check_dispatch([4, 0])
+    assert check_dispatch([], position=6) and progress.check_entries([])
+
+
+@pytest.mark.parametrize(
+    ("attributes", "expected_phase"),
+    [("job_state = M\n    substate = 92", Phase.ENDED), ("job_state = Z", Phase.STARTING)],
+)
+def test_pbs_job_ends_on_another_server_and_runs_in_an_unknown_state(monkeypatch, attributes, expected_phase):
+    set_outputs(monkeypatch, (0, f"Job Id: 1.server\n    {attributes}\n", ""))
+    assert PBSScheduler().list_jobs(["1.server"])["1"].phase == expected_phase
+
+
+def test_jobs_are_found_by_their_token(monkeypatch):
+    attributes = "Job Id: {}.server\n    Variable_List = PBS_O_HOME=/a,REORDER_CLU\n\tSTER={},A=b\n\n"
+    qstat_output = attributes.format(1, "token-2") + attributes.format(2, "token")
+    outputs = ["1|token-2\n2|token\n3|(null)\n", "1.server\n2.server\n", qstat_output]
+    set_outputs(monkeypatch, *((0, text, "") for text in outputs))
+    assert SlurmScheduler().find_jobs("token") == ["2"]
+    assert PBSScheduler().find_jobs("token") == ["2.server"]
+
+
+def test_pbs_log_is_private_and_other_files_are_not(tmp_path):
+    request = schedulers.JobRequest("name", None, None, 1, 1 << 30, 60, tmp_path)
+    template = JobTemplate(PBSScheduler(), request, 1, "", [], [], [], [], ["sh", "-c", "umask"], [])
+    schedulers.run_command(["bash"], f"umask 022; PBS_JOBID=7.server\n{template.render_script(1)}")
+    path = tmp_path / "reorder-7.out"
+    assert (path.stat().st_mode & 0o777, path.read_text()) == (0o600, "0022\n")

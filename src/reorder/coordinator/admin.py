@@ -15,10 +15,12 @@ from msgspec.structs import replace
 
 from reorder.consensus.replica import REPLACEMENT_TIMEOUT
 from reorder.errors import ClusterError
-from reorder.protocol.cluster import Member
+from reorder.protocol.cluster import Member, View
 from reorder.protocol.coordination import (
     AdminReply,
     AdminRequest,
+    CatalogExcerpt,
+    CatalogRequest,
     ClusterStatus,
     DrainRequest,
     NotLeader,
@@ -26,6 +28,7 @@ from reorder.protocol.coordination import (
     RequestDone,
     ShutdownRequest,
     StatusRequest,
+    decode_view,
 )
 from reorder.transport.credentials import ConnectionInfo, Credentials
 from reorder.transport.endpoint import Endpoint
@@ -40,6 +43,14 @@ NO_SPACE_TIMEOUT = 12.0
 def get_status(connection: ConnectionInfo, timeout: float = 10.0) -> ClusterStatus:
     """Return the leader's description of the cluster."""
     return _wait_for_status(connection, timeout, lambda status: None)
+
+
+def fetch_view(connection: ConnectionInfo, timeout: float = 10.0) -> View:
+    """Return the members and the shard map of the current epoch."""
+    reply = _send_request(connection, CatalogRequest(version_ids=[]), timeout, lambda reply: None)
+    if not isinstance(reply, CatalogExcerpt) or reply.view is None:
+        raise ClusterError(f"expected a CatalogExcerpt with a view from the leader, got {reply}")
+    return decode_view(reply.view)
 
 
 def wait_for_members(connection: ConnectionInfo, member_count: int, timeout: float = 60.0) -> ClusterStatus:

@@ -7,16 +7,14 @@ import time
 from math import inf
 
 from reorder.coordinator.admin import get_status
+from reorder.deploy.batch.progress import LaunchProgress
 from reorder.deploy.batch.state import JobTable, Phase, describe_jobs, read_job_table
 from reorder.deploy.slurm import have_coordinators_exited
 from reorder.driver.channel import Channel
-from reorder.driver.core.machine import DriverCore
-from reorder.driver.entry import EntryState
 from reorder.driver.frontend.atomic import call_with_lock
 from reorder.driver.frontend.session import Session
 from reorder.driver.frontend.waiting import Waiter
 from reorder.errors import SHUTDOWN_MESSAGE, ClusterError
-from reorder.notebook.progress_counts import measure_progress
 from reorder.protocol.cluster import View
 from reorder.transport.credentials import ConnectionInfo
 
@@ -78,8 +76,7 @@ class JobMonitor:
         self._address = address
         self._channel = channel
         self._printed_notice = ""
-        self._progress = (0, 0)
-        """The maximum of _measure_oldest_launch. A replay counts the finished tasks from 0 again."""
+        self._progress = LaunchProgress()
         self._generations: list[set[str]] = []
         """Disjoint sets of the members' job ids, since the last progress."""
         self._is_closed = threading.Event()
@@ -125,16 +122,19 @@ class JobMonitor:
 
     def _check_progress(self, job_ids: set[str]) -> None:
         """A task restarts when its job is replaced, so one that is too long would use up the allocation."""
-        progress = self._channel.inspect_core(_measure_oldest_launch)
-        if progress is None or progress > self._progress or not self._generations:
-            self._progress, self._generations = progress or (0, 0), [job_ids]
+        progress = self._progress
+        has_progress = self._channel.inspect_core(
+            lambda core: progress.check_entries(core.window.get_entries())
+        )
+        if has_progress or not self._generations:
+            self._generations = [job_ids]
         elif job_ids.isdisjoint(self._generations[-1]):
             self._generations.append(job_ids)
         if len(self._generations) > MAX_REPLACEMENT_COUNT:
             self._generations = []
             message = (
-                f"no task has finished while all batch jobs were replaced {MAX_REPLACEMENT_COUNT} times. A "
-                "running task restarts when its job is replaced, so use smaller chunks, or a walltime of "
+                f"no new task has finished while all batch jobs were replaced {MAX_REPLACEMENT_COUNT} times. "
+                "A running task restarts when its job is replaced, so use smaller chunks, or a walltime of "
                 "more than twice the longest task"
             )
             self._channel.cancel_launches(ClusterError(message))
@@ -144,10 +144,14 @@ class JobMonitor:
         if table.node_count != len(view.members):
             return
         has_lost_arrays = not view.members and bool(view.catalog.versions)
-        if not has_lost_arrays and table.count_awaited_nodes(Phase.QUEUED, Phase.STARTING):
+        failing_jobs = table.select_jobs(Phase.FAILING)
+        is_node_awaited = table.count_awaited_nodes(Phase.QUEUED, Phase.STARTING) or not all(
+            job.is_expiring for job in failing_jobs
+        )
+        if is_node_awaited and not has_lost_arrays:
             self._channel.extend_stall_timeout()
             self._printed_notice = _print_queue_notice(table, self._printed_notice)
-        elif not table.count_awaited_nodes(Phase.FAILING):
+        elif all(job.is_exiting for job in failing_jobs):
             self._channel.abandon_stalled_work(
                 f"the cluster has {len(view.members)} nodes and needs replicas={view.replica_count}; call "
                 f"cluster.scale() and cluster.wait_for_nodes(). {table.describe_absent_jobs()}"
@@ -170,14 +174,6 @@ def check_durable_storage(session: Session) -> None:
             f"their batch jobs end (job_id={_list_job_ids(view)[0]}). The arrays are committed; give the "
             "cluster checkpoint=url, or write those that must outlast the jobs with client.checkpoint"
         )
-
-
-def _measure_oldest_launch(core: DriverCore) -> tuple[int, int] | None:
-    """Return the position of the oldest launch that is running, and its number of finished tasks."""
-    for entry in core.window.get_entries():
-        if entry.origin and entry.state < EntryState.COMPLETE:
-            return entry.position, measure_progress(entry).finished
-    return None
 
 
 def _print_queue_notice(table: JobTable, previous_notice: str) -> str:

@@ -3,6 +3,7 @@
 import atexit
 import os
 import re
+import secrets
 import shlex
 import shutil
 import socket
@@ -11,20 +12,30 @@ import tempfile
 import threading
 import time
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from datetime import timedelta
 from math import ceil, inf
 from pathlib import Path
 from typing import Any, Self
 
+import msgspec
+
 from reorder.coordinator.admin import get_status
 from reorder.coordinator.config import ClusterSettings
-from reorder.deploy.addresses import get_interface_address
+from reorder.deploy.addresses import get_bind_host, get_interface_address
 from reorder.deploy.batch.client_checks import POLL_SECONDS, wait_for_batch_nodes
-from reorder.deploy.batch.controller_handle import ControllerHandle
+from reorder.deploy.batch.controller_handle import ControllerArguments, ControllerHandle
 from reorder.deploy.batch.job_script import JobTemplate
 from reorder.deploy.batch.schedulers import JobRequest, PBSScheduler, Scheduler, SlurmScheduler
-from reorder.deploy.batch.state import LIVE_PHASES, Job, JobTable, Phase, format_duration, read_job_table
+from reorder.deploy.batch.state import (
+    LIVE_PHASES,
+    Job,
+    JobTable,
+    Phase,
+    format_duration,
+    read_job_table,
+    write_job_table,
+)
 from reorder.deploy.checkpointing import (
     DEFAULT_INTERVAL,
     StandbyWriter,
@@ -32,8 +43,12 @@ from reorder.deploy.checkpointing import (
     record_checkpoint_settings,
 )
 from reorder.deploy.directories import CONNECTION_FILE_NAME, create_private_directory
+from reorder.deploy.host import start_coordinator
+from reorder.deploy.launcher import Launcher
 from reorder.deploy.local import list_inherited_modules
+from reorder.deploy.local_servers import COORDINATOR_NAMES
 from reorder.deploy.resources import check_count, parse_size
+from reorder.driver.frontend.process_exit import close_at_exit
 from reorder.driver.frontend.session import Session, get_session, is_session_deferred, notify_shutdown
 from reorder.errors import ClusterError
 from reorder.files.scratch_location import (
@@ -43,10 +58,12 @@ from reorder.files.scratch_location import (
 )
 from reorder.notebook.markup import format_bytes, render_card, render_fields, render_table
 from reorder.protocol.coordination import ClusterStatus
-from reorder.transport.credentials import read_connection_file
+from reorder.transport.address import format_address
+from reorder.transport.credentials import ConnectionInfo, Credentials, write_connection_file
 
 _DEFAULT_SETTINGS = ClusterSettings()
 _MAX_RENDERED_JOB_COUNT = 50
+_STARTUP_TIMEOUT = 60.0
 _UNIT_SECONDS = {"ms": 0.001, "": 1, "s": 1, "m": 60, "h": 3600}
 
 
@@ -138,14 +155,20 @@ class BatchCluster:
         self.address = str(self._directory / CONNECTION_FILE_NAME)
         """Path of the connection file."""
         self.log_directory = _expand_path(log_directory or self._directory)
-        self._coordinators: list[str] = []
-        self._close_lock = threading.Lock()
-        self._standby_writer: StandbyWriter | None = None
-        try:
+        self._owner_pid, self._close_lock = os.getpid(), threading.Lock()
+        with ExitStack() as stack:
+            stack.callback(shutil.rmtree, self._directory, ignore_errors=True)
             self._template = JobTemplate(
                 scheduler,
                 JobRequest(
-                    job_name, queue, account, cores, memory_bytes, walltime_seconds, self.log_directory
+                    job_name,
+                    queue,
+                    account,
+                    cores,
+                    memory_bytes,
+                    walltime_seconds,
+                    self.log_directory,
+                    f"reorder-{secrets.token_hex(8)}",
                 ),
                 processes,
                 shebang,
@@ -162,19 +185,25 @@ class BatchCluster:
                 ],
             )
             self.job_script()  # Rejects text that a directive cannot hold.
-            self.log_directory.mkdir(parents=True, exist_ok=True)
-            self._controller = ControllerHandle(self._directory, on_failure=self.close)
-        except BaseException:
-            shutil.rmtree(self._directory, ignore_errors=True)
-            raise
-        atexit.register(self.close)
-        try:
-            self._controller.call_method("start", self._template, host, settings)
-            self.connection = read_connection_file(Path(self.address))
+            create_private_directory(self.log_directory)
+            self._launcher = stack.enter_context(Launcher(None))
+            self.connection = _start_coordinators(self._launcher, host, settings)
             self._coordinators = self.connection.coordinators
-            record_scratch_defaults(self.address, self.connection, scratch_defaults, os.getpid())
+            write_connection_file(self.address, self.connection)
+            record_scratch_defaults(self.address, self.connection, scratch_defaults, self._launcher.pid)
             record_checkpoint_settings(self.address, self.connection, checkpoint_settings)
+            write_job_table(
+                self._directory, msgspec.json.encode(JobTable(replica_count=settings.replica_count))
+            )
             self._standby_writer = StandbyWriter(self.address, self.connection)
+            stack.callback(self._standby_writer.close)
+            arguments = ControllerArguments(
+                self._template, self.connection, settings.replica_count, self._owner_pid, self._launcher.pid
+            )
+            self._controller = ControllerHandle(self._directory, arguments)
+            stack.pop_all()
+        atexit.register(self._close_at_exit)
+        try:
             if n_workers:
                 self.scale(n_workers)
         except BaseException:
@@ -262,22 +291,26 @@ class BatchCluster:
 
     def close(self) -> None:
         """Cancel every job and stop the coordinators. Only what a checkpoint holds remains."""
-        if os.getpid() != self._controller.owner_pid:
+        if os.getpid() != self._owner_pid:
             return
-        checkpoint_failure = self._standby_writer.close() if self._standby_writer else None
+        checkpoint_failure = self._standby_writer.close()
         notify_shutdown(self._coordinators)
         with self._close_lock:
+            self._controller.stop_steps()
+            self._launcher.close()
             self._controller.close()
-            # The table is left only if the controller was killed.
-            job_ids = [job.job_id for job in self.get_jobs() if job.phase != Phase.ENDED]
+            table = self._read_table()  # It is left only if the controller was killed.
             shutil.rmtree(self._directory, ignore_errors=True)
-            if job_ids:
+            if job_ids := [job.job_id for job in table.jobs if job.phase != Phase.ENDED]:
+                self._template.scheduler.cluster_name = table.cluster_name
                 self._template.scheduler.cancel_jobs(job_ids)
-            if self._coordinators:
-                clear_default_scratch(self.connection)
-        atexit.unregister(self.close)
+            clear_default_scratch(self.connection)
+        atexit.unregister(self._close_at_exit)
         if checkpoint_failure:
             raise ClusterError(checkpoint_failure)
+
+    def _close_at_exit(self) -> None:
+        close_at_exit(lambda *_: self.close())
 
     def __fspath__(self) -> str:
         """Let connect take the cluster in place of its address."""
@@ -398,6 +431,16 @@ def _choose_coordinator_host(interface: str | None, options: Mapping[str, str]) 
         raise ValueError(
             f"{error}. If only the jobs have it, add scheduler_options={{'interface': ...}}"
         ) from None
+
+
+def _start_coordinators(launcher: Launcher, host: str, settings: ClusterSettings) -> ConnectionInfo:
+    """Return once they have a leader."""
+    addresses = [format_address(host, launcher.reserve_port(get_bind_host(host))) for _ in COORDINATOR_NAMES]
+    connection = ConnectionInfo(addresses, Credentials.generate())
+    for name, address in zip(COORDINATOR_NAMES, addresses, strict=True):
+        start_coordinator(launcher, name, connection, address, settings, bootstrap=True)
+    get_status(connection, _STARTUP_TIMEOUT)
+    return connection
 
 
 def _expand_path(path: str | os.PathLike[str]) -> Path:

@@ -1,7 +1,8 @@
-"""The process that owns the coordinators and the jobs of a BatchCluster.
+"""The process that manages the jobs of a BatchCluster.
 
 It is no thread of the user's process, because a cell that holds the GIL would delay a drain, and nothing
-would cancel the jobs of a killed notebook.
+would cancel the jobs of a killed notebook. It cancels them only once the coordinators have exited, which
+follows the last checkpoint. Its own death ends nothing: ControllerHandle starts another.
 """
 
 import logging
@@ -9,82 +10,81 @@ import os
 import shutil
 import signal
 import sys
-import threading
 import time
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
 
-from reorder.coordinator.config import MAX_COORDINATOR_COUNT, ClusterSettings
-from reorder.deploy.addresses import get_bind_host
+import psutil
+
 from reorder.deploy.batch.controller import JobController
-from reorder.deploy.batch.controller_handle import WARNING_SEPARATOR
+from reorder.deploy.batch.controller_handle import WARNING_SEPARATOR, ControllerArguments
+from reorder.deploy.batch.state import JobTable, read_job_table
 from reorder.deploy.directories import CONNECTION_FILE_NAME
-from reorder.deploy.host import start_coordinator
-from reorder.deploy.launcher import Launcher
-from reorder.deploy.local_servers import COORDINATOR_NAMES
+from reorder.deploy.slurm import have_coordinators_exited
 from reorder.deploy.supervisor import STOP_SIGNALS
-from reorder.errors import ClusterError
-from reorder.transport.address import format_address
-from reorder.transport.credentials import ConnectionInfo, Credentials, write_connection_file
 
 STEP_SECONDS = 1.0
+POLL_SECONDS = 0.05
 
 
-def _start_coordinators(launcher: Launcher, host: str, settings: ClusterSettings) -> ConnectionInfo:
-    addresses = [format_address(host, launcher.reserve_port(get_bind_host(host))) for _ in COORDINATOR_NAMES]
-    connection = ConnectionInfo(addresses, Credentials.generate())
-    for name, address in zip(COORDINATOR_NAMES, addresses, strict=True):
-        start_coordinator(launcher, name, connection, address, settings, bootstrap=True)
-    return connection
+def _is_launcher_running(arguments: ControllerArguments) -> bool:
+    with suppress(psutil.NoSuchProcess):
+        process = psutil.Process(arguments.launcher_pid)
+        return bool(process.status() != psutil.STATUS_ZOMBIE)
+    return False
 
 
-def _serve_requests(
-    control: Connection, controller: JobController, launcher: Launcher, parent_pid: int
-) -> None:
-    """Return when the parent closes control or dies, at a signal, or after `reorder down`."""
-    is_signalled = threading.Event()
-    for signal_number in STOP_SIGNALS:
-        signal.signal(signal_number, lambda *_: is_signalled.set())
+def _serve_request(control: Connection, controller: JobController) -> None:
+    request_id, method_name, arguments = control.recv()
+    try:
+        result = getattr(controller, method_name)(*arguments)
+    except Exception as error:
+        result = error
+    control.send((request_id, result))
+
+
+def _run_steps(control: Connection, controller: JobController, arguments: ControllerArguments) -> None:
+    """Return once the coordinators have exited: at close, after the owner's death, or by `reorder down`."""
     step_time = 0.0
-    # A fork of the parent keeps control open.
-    while os.getppid() == parent_pid and not is_signalled.is_set():
-        if time.monotonic() >= step_time:
-            if len(launcher.get_exit_codes()) > MAX_COORDINATOR_COUNT // 2:
-                return
+    while _is_launcher_running(arguments):
+        is_closing = control.closed and os.getppid() == arguments.owner_pid
+        if time.monotonic() >= step_time and not is_closing:
             controller.advance()
+            if not controller.has_status and have_coordinators_exited(arguments.connection.coordinators):
+                return
             step_time = time.monotonic() + STEP_SECONDS
-        if control.poll(max(0.0, step_time - time.monotonic())):
-            request_id, method_name, arguments = control.recv()
-            try:
-                result = getattr(controller, method_name)(*arguments)
-            except Exception as error:  # The exit of this process would discard the arrays.
-                result = error
-            control.send((request_id, result))
+        try:
+            if control.closed:
+                time.sleep(POLL_SECONDS)
+            elif control.poll(max(0.0, step_time - time.monotonic())):
+                _serve_request(control, controller)
+        except (EOFError, ConnectionError):
+            control.close()
 
 
-def run_controller(parent_pid: int, directory: Path) -> None:
+def run_controller(directory: Path) -> None:
+    # A logout or a shutdown signals the owner too, and the jobs must then still be cancelled.
+    for signal_number in STOP_SIGNALS:
+        signal.signal(signal_number, lambda *_: None)
     handler = logging.StreamHandler()
     handler.terminator = WARNING_SEPARATOR
     logging.getLogger("reorder.deploy.batch").addHandler(handler)
     logging.getLogger().addHandler(logging.NullHandler())
     control = Connection(os.dup(0))
-    with suppress(EOFError, ConnectionError), ExitStack() as stack:
-        stack.callback(shutil.rmtree, directory, ignore_errors=True)
-        request_id, _, (template, host, settings) = control.recv()
-        try:
-            launcher = stack.enter_context(Launcher(None))
-            connection = _start_coordinators(launcher, host, settings)
-            write_connection_file(directory / CONNECTION_FILE_NAME, connection)
-            controller = JobController(template, connection, directory, settings.replica_count)
-            stack.callback(controller.close)
-        except (ClusterError, OSError, ValueError) as error:
-            control.send((request_id, error))
-            return
-        control.send((request_id, None))
-        _serve_requests(control, controller, launcher, parent_pid)
+    arguments: ControllerArguments = control.recv()
+    table = read_job_table(directory / CONNECTION_FILE_NAME)
+    controller = JobController(
+        arguments.template,
+        arguments.connection,
+        directory,
+        table or JobTable(replica_count=arguments.replica_count),
+    )
+    _run_steps(control, controller, arguments)
+    controller.close()
+    shutil.rmtree(directory, ignore_errors=True)
 
 
 if __name__ == "__main__":
-    run_controller(int(sys.argv[1]), Path(sys.argv[2]))
+    run_controller(Path(sys.argv[1]))
     os._exit(0)  # The thread of an unfinished drain would delay the exit.

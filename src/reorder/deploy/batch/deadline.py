@@ -79,7 +79,11 @@ def find_deadline(members: Sequence[Member], replica_count: int, table: JobTable
     if table and len(jobs) == replica_count > 1 and policy.can_cancellation_help(table):
         # The controller cancels a job at its margin, which stops commits.
         deadline -= max(policy.compute_drain_margin(job, table.bytes_per_job) for job in jobs)
-    return min([deadline, *(job.get_remaining_seconds(0.0) for job in jobs if job.is_undrainable)])
+    return (
+        min([deadline, *(job.get_remaining_seconds(0.0) for job in table.select_jobs(Phase.DRAINING))])
+        if table
+        else deadline
+    )
 
 
 def estimate_lead(

@@ -10,6 +10,7 @@ from reorder.deploy.batch.schedulers import get_job_key
 from reorder.deploy.batch.state import Job, JobTable, Phase
 from reorder.driver.core.limits import USABLE_STORAGE_FRACTION
 from reorder.notebook.markup import format_bytes
+from reorder.protocol.cluster import View
 from reorder.protocol.coordination import ClusterStatus, MemberStatus
 
 DRAIN_BYTES_PER_SECOND = 50e6
@@ -31,6 +32,24 @@ def select_members(status: ClusterStatus, jobs: Collection[Job]) -> list[MemberS
     return [entry for entry in status.members if get_job_key(entry.member.job_id) in keys]
 
 
+def select_other_members(status: ClusterStatus, jobs: Collection[Job]) -> list[MemberStatus]:
+    keys = {get_job_key(job.job_id) for job in jobs}
+    return [entry for entry in status.members if get_job_key(entry.member.job_id) not in keys]
+
+
+def are_copies_complete(status: ClusterStatus) -> bool:
+    """Return whether each committed block is on all holders of its shard, and so on replica_count members."""
+    return not (status.version_count and status.repairing_shard_count)
+
+
+def has_holders_without(view: View, status: ClusterStatus, jobs: Collection[Job]) -> bool:
+    """Return whether each shard has a holder that is outside of jobs, and is not stopping."""
+    node_ids = {entry.member.node_id for entry in select_other_members(status, jobs) if not entry.is_draining}
+    return all(
+        any(view.members[index].node_id in node_ids for index in shard.holders) for shard in view.shards
+    )
+
+
 def count_stored_bytes(status: ClusterStatus) -> int:
     """Of all copies. The catalog counts shared blocks twice, and the nodes' metrics include caches."""
     names = ("memory_used_bytes", "disk_used_bytes")
@@ -40,8 +59,7 @@ def count_stored_bytes(status: ClusterStatus) -> int:
 
 def find_drain_obstacle(status: ClusterStatus, jobs: Collection[Job]) -> str | None:
     """Return why the other members cannot take over from the nodes of jobs."""
-    leaving_ids = {entry.member.node_id for entry in select_members(status, jobs)}
-    members = [entry.member for entry in status.members if entry.member.node_id not in leaving_ids]
+    members = [entry.member for entry in select_other_members(status, jobs)]
     if not members and not (status.version_count or status.binding_count):
         return None
     if not members:
@@ -91,21 +109,34 @@ def select_expiring_jobs(table: JobTable, bytes_per_job: float, start_delay: flo
 
 
 def select_surplus_jobs(table: JobTable, now: float) -> list[Job]:
-    """Return the serving jobs beyond the target. Those that end first leave."""
-    jobs = sorted(table.select_jobs(Phase.SERVING), key=lambda job: job.get_remaining_seconds(now))
+    """Return the serving jobs beyond the target. Those that are being replaced leave, then the oldest."""
+    jobs = table.select_jobs(Phase.SERVING)
+    jobs.sort(key=lambda job: (not job.is_expiring, job.get_remaining_seconds(now)))
     return jobs[: max(0, len(jobs) - table.target_job_count)]
+
+
+def select_overdue_jobs(table: JobTable, now: float) -> list[Job]:
+    """Return the serving jobs that are within their margin, in the order in which they end."""
+    jobs = sorted(table.select_jobs(Phase.SERVING), key=lambda job: job.get_remaining_seconds(now))
+    return [
+        job for job in jobs if job.get_remaining_seconds(now) < compute_drain_margin(job, table.bytes_per_job)
+    ]
 
 
 def select_overdue_drain(table: JobTable, status: ClusterStatus, overdue_jobs: Sequence[Job]) -> list[Job]:
     """Return the jobs to drain before their replacements run, which may be waiting for their resources.
 
     If the other jobs cannot take the data, half of overdue_jobs leave first, or as many as the rest can hold.
+    That waits for a running drain, whose end frees resources too.
     """
     serving_count = len(table.select_jobs(Phase.SERVING))
     min_remaining_count = min(status.replica_count, table.target_job_count)
-    for count in (len(overdue_jobs), *range(ceil(len(overdue_jobs) / 2), 0, -1)):
+    leaving_jobs = table.select_jobs(Phase.DRAINING, Phase.LEAVING)
+    partial_counts = () if table.select_jobs(Phase.DRAINING) else range(ceil(len(overdue_jobs) / 2), 0, -1)
+    for count in (len(overdue_jobs), *partial_counts):
         jobs = list(overdue_jobs[:count])
-        if serving_count - count >= min_remaining_count and find_drain_obstacle(status, jobs) is None:
+        has_enough_jobs = serving_count - count >= min_remaining_count
+        if has_enough_jobs and find_drain_obstacle(status, [*jobs, *leaving_jobs]) is None:
             return jobs
     return []
 

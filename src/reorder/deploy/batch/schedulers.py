@@ -1,5 +1,6 @@
 """What differs between batch schedulers: the directives of a job, and how to submit, list and cancel."""
 
+import getpass
 import os
 import re
 import shlex
@@ -10,19 +11,13 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import ClassVar, NamedTuple
 
+from reorder.deploy.batch.job_states import PBS_STATES, SLURM_STATES, UNKNOWN_STATE
 from reorder.deploy.batch.state import Phase, format_duration
 from reorder.errors import ClusterError
 
 COMMAND_TIMEOUT_SECONDS = 120.0
+PRIVATE_UMASK = "0077"
 
-_SLURM_FAILURES = ("BOOT_FAIL", "DEADLINE", "FAILED", "NODE_FAIL", "OUT_OF_MEMORY", "PREEMPTED", "TIMEOUT")
-_SLURM_PHASES = {
-    **dict.fromkeys(("PENDING", "CONFIGURING", "EXPEDITING", "RESV_DEL_HOLD"), Phase.QUEUED),
-    **dict.fromkeys(("REQUEUED", "REQUEUE_FED", "REQUEUE_HOLD", "SPECIAL_EXIT"), Phase.QUEUED),
-    **dict.fromkeys(("COMPLETING", "STAGE_OUT"), Phase.LEAVING),
-    **dict.fromkeys((*_SLURM_FAILURES, "CANCELLED", "COMPLETED"), Phase.ENDED),
-    "REVOKED": Phase.QUEUED,  # Another cluster of the federation has the job.
-}
 _SBATCH_VARIABLES = {
     "SBATCH_ACCOUNT": "-A|--account",
     "SBATCH_CLUSTERS": "-M|--clusters",
@@ -42,18 +37,8 @@ _SBATCH_VARIABLES = {
 """Variables that sbatch prefers to a script's directive, and the pattern of that directive."""
 _IGNORED_VARIABLES = ("SQUEUE_", "SCANCEL_", "SBATCH_ARRAY_INX", "SBATCH_WAIT")
 """Prefixes. SQUEUE_PARTITION would hide jobs, and SCANCEL_INTERACTIVE or SBATCH_WAIT would block."""
-_PBS_STATES = {
-    "E": (Phase.LEAVING, "exiting"),
-    "F": (Phase.ENDED, "finished"),
-    "H": (Phase.QUEUED, "held"),
-    "M": (Phase.QUEUED, "moved"),
-    "Q": (Phase.QUEUED, "queued"),
-    "R": (Phase.STARTING, "running"),
-    "S": (Phase.STARTING, "suspended"),
-    "T": (Phase.QUEUED, "in transit"),
-    "U": (Phase.STARTING, "suspended"),
-    "W": (Phase.QUEUED, "waiting"),
-}
+_PBS_FINISHED_SUBSTATE = "92"
+_PBS_TOKEN_VARIABLE = "REORDER_CLUSTER"
 _PBS_DELETION_STATUSES = (128 + 15, 256 + 9, 256 + 15)
 """Exit statuses after the signals of qdel. They decide if the comment does not say how the job ended."""
 
@@ -67,6 +52,7 @@ class JobReport(NamedTuple):
     walltime: float | None = None
     has_failed: bool = False
     """The job has ended, and not because a user cancelled it or its nodes stopped on request."""
+    is_suspended: bool = False
 
 
 @dataclass(frozen=True)
@@ -78,6 +64,8 @@ class JobRequest:
     memory_bytes: int
     walltime: float
     log_directory: Path
+    token: str = ""
+    """Marks the jobs of one cluster. Their name is the user's choice, and other jobs may have it too."""
 
 
 def get_job_key(job_id: str) -> str:
@@ -99,8 +87,14 @@ def quote_value(value: object, parameter: str) -> str:
     return shlex.quote(str(value))
 
 
+def read_umask() -> str:
+    """os.umask would change it for the other threads."""
+    return Path("/proc/self/status").read_text().partition("Umask:")[2].split()[0]
+
+
 def run_command(arguments: Sequence[str], script: str = "") -> subprocess.CompletedProcess[str]:
     environment = {k: v for k, v in os.environ.items() if not k.startswith(_IGNORED_VARIABLES)}
+    environment["SLURM_UMASK"] = PRIVATE_UMASK  # Slurm creates the job's log with it.
     for name, pattern in _SBATCH_VARIABLES.items():
         if re.search(rf"^#SBATCH\s(.*\s)?({pattern})", script, re.MULTILINE):
             environment.pop(name, None)
@@ -130,6 +124,11 @@ class Scheduler(ABC):
 
     directive_prefix: ClassVar[str]
     job_id_variable: ClassVar[str]
+    cluster_name: str = ""
+    """The Slurm cluster that sbatch has named, after a directive such as --clusters.
+
+    Later jobs go there too, because an id means another job in another cluster.
+    """
 
     @abstractmethod
     def parse_walltime(self, text: str) -> float | None: ...
@@ -137,9 +136,9 @@ class Scheduler(ABC):
     @abstractmethod
     def make_directives(self, request: JobRequest) -> list[str]: ...
 
+    @abstractmethod
     def make_preamble(self, request: JobRequest) -> list[str]:
         """Return the first commands of the script."""
-        return []
 
     @abstractmethod
     def submit_job(self, script: str) -> str:
@@ -148,6 +147,10 @@ class Scheduler(ABC):
     @abstractmethod
     def list_jobs(self, job_ids: Sequence[str]) -> dict[str, JobReport]:
         """Return reports by get_job_key. A job that the scheduler has forgotten has none."""
+
+    @abstractmethod
+    def find_jobs(self, token: str) -> list[str]:
+        """Return the ids of the queued, running and suspended jobs whose JobRequest had token."""
 
     @abstractmethod
     def cancel_jobs(self, job_ids: Sequence[str]) -> None:
@@ -160,11 +163,10 @@ class SlurmScheduler(Scheduler):
     job_id_variable = "SLURM_JOB_ID"
     job_cpu: int | None = None
     job_mem: str | None = None
-    _cluster_options: tuple[str, ...] = ()
-    """Selects the Slurm cluster that sbatch has named, after a directive such as --clusters.
 
-    Later jobs go there too, because an id means another job in another cluster.
-    """
+    @property
+    def _cluster_options(self) -> list[str]:
+        return [f"--clusters={self.cluster_name}"] if self.cluster_name else []
 
     def parse_walltime(self, text: str) -> float | None:
         """A single number is minutes, and the fields after days start with hours."""
@@ -186,14 +188,18 @@ class SlurmScheduler(Scheduler):
             f"--mem={quote_value(memory, 'job_mem')}",
             f"-t {format_duration(request.walltime)}",
             "--no-requeue",
+            f"--comment={request.token}",
         ]
+
+    def make_preamble(self, request: JobRequest) -> list[str]:
+        """Only the log is private. The files that tasks write get the user's umask."""
+        return [f"export SLURM_UMASK={read_umask()}", 'umask "$SLURM_UMASK"']
 
     def submit_job(self, script: str) -> str:
         output = get_output(run_command(["sbatch", "--parsable", *self._cluster_options], script))
         if not (matches := re.findall(r"^(\d+)(?:;(\S+))?$", output, re.MULTILINE)):
             raise ClusterError(f"sbatch printed no job id: {output!r}")
-        job_id, cluster_name = matches[-1]
-        self._cluster_options = (f"--clusters={cluster_name}",) if cluster_name else ()
+        job_id, self.cluster_name = matches[-1]
         return str(job_id)
 
     def list_jobs(self, job_ids: Sequence[str]) -> dict[str, JobReport]:
@@ -212,15 +218,22 @@ class SlurmScheduler(Scheduler):
                 job_id, state, elapsed, limit, reason = line.strip().split("|", 4)
                 if state == "REVOKED" and job_id in reports:
                     continue
+                meaning = SLURM_STATES.get(state, UNKNOWN_STATE)
                 reports[job_id] = JobReport(
-                    _SLURM_PHASES.get(state, Phase.STARTING),
+                    meaning.phase,
                     state,
                     "" if reason == "None" else reason,
                     parse_clock(elapsed),
                     parse_clock(limit),
-                    state in _SLURM_FAILURES,
+                    meaning.has_failed,
+                    meaning.is_suspended,
                 )
         return reports
+
+    def find_jobs(self, token: str) -> list[str]:
+        options = ["--me", "--all", "--states=pending,running,suspended", "--noheader", "--format=%i|%k"]
+        output = get_output(run_command(["squeue", *self._cluster_options, *options]))
+        return re.findall(rf"^(\d+)\|{re.escape(token)}$", output, re.MULTILINE)
 
     def cancel_jobs(self, job_ids: Sequence[str]) -> None:
         get_output(run_command(["scancel", "--quiet", *self._cluster_options, *job_ids]))
@@ -252,12 +265,13 @@ class PBSScheduler(Scheduler):
             "-r n",
             "-j oe",
             "-o /dev/null",
+            f"-v {_PBS_TOKEN_VARIABLE}={request.token}",
         ]
 
     def make_preamble(self, request: JobRequest) -> list[str]:
         """PBS delivers a job's output only at its end, when log_directory may have been removed."""
-        directory = shlex.quote(str(request.log_directory))
-        return [f'exec >>{directory}/"reorder-${{PBS_JOBID%%.*}}.out" 2>&1']
+        path = f'{shlex.quote(str(request.log_directory))}/"reorder-${{PBS_JOBID%%.*}}.out"'
+        return [f"(umask {PRIVATE_UMASK}; : >>{path})", f"exec >>{path} 2>&1"]
 
     def submit_job(self, script: str) -> str:
         output = get_output(run_command(["qsub"], script))
@@ -279,30 +293,47 @@ class PBSScheduler(Scheduler):
         return reports
 
     def _parse_reports(self, result: subprocess.CompletedProcess[str]) -> dict[str, JobReport]:
-        reports = {}
-        # A tab starts the continuation of a long value.
-        for text in re.split(r"^Job Id: *", _get_pbs_output(result).replace("\n\t", ""), flags=re.M)[1:]:
-            attributes = dict(re.findall(r"^ +(\S+) = (.*)$", text, re.MULTILINE))
-            reports[get_job_key(text.split()[0])] = self._make_report(attributes)
-        return reports
+        jobs = _parse_pbs_attributes(result)
+        return {get_job_key(job_id): self._make_report(attributes) for job_id, attributes in jobs.items()}
+
+    def find_jobs(self, token: str) -> list[str]:
+        job_ids = get_output(run_command(["qselect", "-u", getpass.getuser(), "-s", "HQRSTUW"])).split()
+        jobs = _parse_pbs_attributes(run_command(["qstat", "-f", *job_ids])) if job_ids else {}
+        return [
+            job_id
+            for job_id, attributes in jobs.items()
+            if f"{_PBS_TOKEN_VARIABLE}={token}" in attributes.get("Variable_List", "").split(",")
+        ]
 
     def cancel_jobs(self, job_ids: Sequence[str]) -> None:
         _get_pbs_output(run_command(["qdel", *job_ids]))
 
     def _make_report(self, attributes: dict[str, str]) -> JobReport:
         state, comment = attributes.get("job_state", ""), attributes.get("comment", "")
+        meaning = PBS_STATES.get(state, UNKNOWN_STATE)
+        # The first server keeps a moved job in state M. It learns of the end, but not of the exit status.
+        if state == "M" and attributes.get("substate") == _PBS_FINISHED_SUBSTATE:
+            return JobReport(Phase.ENDED, "finished", comment, has_failed=True)
         exit_status = int(attributes.get("Exit_status", 0))
         is_deleted = " and terminated" in comment or (
             exit_status in _PBS_DELETION_STATUSES and not re.search(" and (failed|exceeded)", comment)
         )
         is_preempted = "terminated by Scheduler@" in comment
         return JobReport(
-            *_PBS_STATES.get(state, (Phase.QUEUED, state)),
+            meaning.phase,
+            meaning.name or state,
             ", ".join(filter(None, [comment, f"Exit_status={exit_status}" if exit_status else ""])),
             parse_clock(attributes.get("resources_used.walltime", "0")),
             parse_clock(attributes.get("Resource_List.walltime", "")),
-            state == "F" and ((exit_status != 0 and not is_deleted) or is_preempted),
+            meaning.phase == Phase.ENDED and ((exit_status != 0 and not is_deleted) or is_preempted),
+            meaning.is_suspended,
         )
+
+
+def _parse_pbs_attributes(result: subprocess.CompletedProcess[str]) -> dict[str, dict[str, str]]:
+    """Return the attributes by job id. A tab starts the continuation of a long value."""
+    texts = re.split(r"^Job Id: *", _get_pbs_output(result).replace("\n\t", ""), flags=re.MULTILINE)[1:]
+    return {text.split()[0]: dict(re.findall(r"^ +(\S+) = (.*)$", text, re.MULTILINE)) for text in texts}
 
 
 def _get_pbs_output(result: subprocess.CompletedProcess[str]) -> str:

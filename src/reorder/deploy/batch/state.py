@@ -18,7 +18,7 @@ _MAX_LISTED_IDS = 4
 class Phase(Enum):
     QUEUED = "queued"
     STARTING = "starting"
-    """The job runs, and its nodes have not all joined."""
+    """The job runs, and none of its nodes has joined."""
     SERVING = "serving"
     DRAINING = "draining"
     LEAVING = "leaving"
@@ -51,8 +51,22 @@ class Job(Struct):
     """The scheduler is ending the job, which can take minutes."""
     is_released: bool = False
     """The controller has ended the job on purpose."""
-    is_undrainable: bool = False
-    """Its wall time is near, and the other jobs cannot take its data."""
+    is_cancelled: bool = False
+    """By the controller."""
+    is_cancellation_pending: bool = False
+    """The scheduler has not yet confirmed that."""
+    absence_time: float | None = None
+    """Since when it has had no member, although it was not queued."""
+    shortage_time: float | None = None
+    """Since when it has had some of its nodes as members, but not all."""
+    awaited_node_count: int = 0
+    """Its other nodes, until they are overdue."""
+    report_time: float | None = None
+    """Of the last listing in which it ran or was suspended."""
+    suspension_time: float = 0.0
+    """Of the last listing in which it was suspended."""
+    may_have_paused: bool = False
+    """It has been suspended or absent since report_time."""
     log_tail: str = ""
     """Of a job that has failed."""
 
@@ -60,6 +74,23 @@ class Job(Struct):
         if self.start_time is None or self.walltime is None:
             return float("inf")
         return self.start_time + self.walltime - now
+
+    def get_absent_seconds(self, now: float) -> float:
+        """Return for how long it has run without a member."""
+        return 0.0 if self.absence_time is None else now - max(self.absence_time, self.suspension_time)
+
+    def request_cancellation(self) -> None:
+        self.phase = Phase.LEAVING
+        self.is_released = self.is_cancelled = self.is_cancellation_pending = True
+
+    def revoke_cancellation(self) -> None:
+        """The next status and listing correct the phase."""
+        self.is_cancelled = self.is_cancellation_pending = False
+        if self.phase == Phase.LEAVING:
+            self.is_released = False
+            self.phase = (
+                Phase.SERVING if self.join_time else Phase.STARTING if self.start_time else Phase.QUEUED
+            )
 
 
 class JobTable(Struct):
@@ -73,13 +104,32 @@ class JobTable(Struct):
     scheduler_error: str = ""
     """Of the last command, if it has failed."""
     bytes_per_job: float = 0.0
+    adaptive_limits: tuple[int, int, float, float] | None = None
+    """The arguments of AdaptivePolicy, after adapt."""
+    has_job_joined: bool = False
+    """With all of its nodes, which shows that the script works."""
+    submitting_count: int = 0
+    """Jobs that are being submitted."""
+    new_node_count: int = 0
+    """Of each of those."""
+    unconfirmed_count: int = 0
+    """Submissions that gave no id. After a timeout or a crash, the scheduler may have accepted the job."""
+    cluster_name: str = ""
+    """See Scheduler."""
 
     def select_jobs(self, *phases: Phase) -> list[Job]:
         return [job for job in self.jobs if job.phase in phases]
 
     def count_awaited_nodes(self, *phases: Phase) -> int:
-        """Return the nodes that the jobs in phases can still add to the members."""
-        return sum(job.node_count for job in self.select_jobs(*phases) if not job.is_exiting)
+        """Return the nodes that the jobs in phases, or their replacements, can still add to the members.
+
+        An exiting job counts until its replacement is due, because its final state is not yet known.
+        """
+        jobs = [job for job in self.select_jobs(*phases) if not (job.is_exiting and job.is_expiring)]
+        submitted_count = self.submitting_count * self.new_node_count if Phase.QUEUED in phases else 0
+        partial_jobs = self.select_jobs(Phase.SERVING) if Phase.STARTING in phases else []
+        joining_count = sum(job.awaited_node_count for job in partial_jobs)
+        return submitted_count + joining_count + sum(job.node_count for job in jobs)
 
     def describe_absent_jobs(self) -> str:
         """Say why jobs have no nodes in the cluster: those that wait, and those that ended unexpectedly."""

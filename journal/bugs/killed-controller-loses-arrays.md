@@ -1,0 +1,10 @@
+# One SIGKILL of the controller lost every array
+
+- **Found by:** a comparison of the manual with the promise about single crashes
+- **Symptom:** The cluster closed, and its jobs were cancelled.
+- **Cause:** The controller owned the launcher of the three coordinators, which stops with its parent.
+- **Fix:** The user's process owns the coordinators, and starts a new controller from `jobs.json`. See [the decision](../decisions/controller-restart.md).
+- **Failed attempts:** None.
+- **Cost:** No job is replaced for the 2 s of a restart, or for as long as the user's process is suspended or holds the GIL after the kill.
+- **Test:** `test_killed_controller_loses_nothing_and_is_restarted`, `test_new_controller_continues_a_drain_and_adapts`,
+  `test_new_controller_finds_the_job_of_an_unanswered_submission`. `test_loop_outlives_three_generations_of_jobs` kills it on Slurm.
