@@ -1,5 +1,8 @@
 """What a write stores decodes to what it was given, and the values that it keeps keep their labels."""
 
+from contextlib import nullcontext
+from types import SimpleNamespace
+
 import dask.array
 import netCDF4
 import numcodecs
@@ -9,6 +12,8 @@ import xarray as xr
 import zarr
 
 import reorder as ro
+from reorder.files.value_checks import check_round_trip
+from reorder.files.zarr_filters import find_codec_tolerance
 from tests.integration.test_file_updates import PACKING, pytestmark, read_files  # noqa: F401
 
 
@@ -170,6 +175,40 @@ def test_values_must_survive_the_zarr_filters(tmp_path, manager, codec, valid, i
         append_value(invalid)
     append_value(valid)
     np.testing.assert_allclose(zarr.open_array(tmp_path / "v")[:], [valid] * 4, atol=0.005)
+
+
+@pytest.mark.skipif(not hasattr(zarr.codecs, "ScaleOffset"), reason="needs zarr-python 3.2")
+@pytest.mark.parametrize("manager", [None, "reorder", "dask"])
+@pytest.mark.parametrize(("is_cast", "invalid"), [(False, 1e38), (True, -3266.8)])
+def test_values_must_survive_the_packing_codecs_of_zarr_3(tmp_path, manager, is_cast, invalid):
+    def write_value(value):
+        dataset = make_vector(np.array([np.nan, value], "f4"))
+        dataset = dataset.chunk(chunked_array_type=manager) if manager else dataset
+        dataset.to_zarr(tmp_path, mode="w", encoding={"v": {"filters": filters}})
+
+    filters = [zarr.codecs.ScaleOffset(offset=10, scale=10)]
+    if is_cast:
+        pytest.importorskip("cast_value_rs")
+        scalar_map = {"encode": [("NaN", -32768)], "decode": [(-32768, "NaN")]}
+        filters.append(zarr.codecs.CastValue(data_type="int16", scalar_map=scalar_map))
+    write_value(0.03)
+    with pytest.raises(ValueError, match="Zarr filters"):
+        write_value(invalid)
+    np.testing.assert_allclose(zarr.open_array(tmp_path / "v")[:], [np.nan, 0.03], atol=0.05)
+
+
+@pytest.mark.parametrize(("value", "is_accepted"), [(0.1, True), (0.2, False), (np.inf, False)])
+def test_tolerance_of_the_packing_codecs_of_zarr_3_is_one_step(value, is_accepted):
+    """Unlike the last test, this one runs with every release of zarr-python."""
+    codecs = [
+        {"name": "scale_offset", "configuration": {"offset": 10, "scale": "0x41200000"}},
+        {"name": "cast_value", "configuration": {"data_type": "int16"}},
+    ]
+    array = SimpleNamespace(
+        dtype=np.dtype("f4"), metadata=SimpleNamespace(to_dict=lambda: {"codecs": codecs})
+    )
+    with nullcontext() if is_accepted else pytest.raises(ValueError, match="cannot be stored"):
+        check_round_trip("v", np.float32([0.03]), np.float32([value]), "", find_codec_tolerance(array))
 
 
 @pytest.mark.parametrize("value", [40_000, np.nan, 0.5])

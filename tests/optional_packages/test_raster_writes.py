@@ -2,6 +2,7 @@
 
 import http.server
 import threading
+from functools import partial
 
 import dask
 import numpy as np
@@ -46,13 +47,31 @@ def test_value_that_does_not_fit_is_refused(tmp_path, name, value, encoding, opt
     assert read_value_and_origin(tmp_path / name) == (7, 0)
 
 
-@pytest.mark.parametrize(("dtype", "expected"), [("float32", 1.75), ("uint8", 2), (None, 2)])
+@pytest.mark.parametrize(("dtype", "expected"), [("float32", 1.75), ("uint8", 2)])
 def test_requested_dtype_decides_the_rounding(tmp_path, dtype, expected):
     make_raster(7).rio.to_raster(path := tmp_path / "a.tif")
     raster = xr.load_dataarray(path, engine="rasterio")
     raster /= 4
     raster.rio.to_raster(path, dtype=dtype)
     assert read_value_and_origin(path) == (expected, 0)
+
+
+@pytest.mark.parametrize("chunks", [None, 20])
+@pytest.mark.parametrize("name", ["b.tif", "b.zarr"])
+@pytest.mark.parametrize(
+    "open_raster",
+    [partial(xr.open_dataarray, engine="rasterio"), partial(rioxarray.open_rasterio, masked=True)],
+    ids=["xarray", "rioxarray"],
+)
+def test_fraction_is_refused_in_an_inherited_dtype(tmp_path, open_raster, name, chunks):
+    make_raster(8).rio.write_nodata(0).rio.to_raster(tmp_path / "a.tif")
+    raster = open_raster(tmp_path / "a.tif", chunks=chunks)
+    write = raster.rio.to_raster if name == "b.tif" else partial(raster.to_zarr, mode="w")
+    raster /= 4
+    write(tmp_path / name)
+    raster /= 4
+    with pytest.raises(ValueError, match=r"0\.5, which cannot be stored"):
+        write(tmp_path / name)
 
 
 def test_packed_variables_of_a_dataset_keep_their_values(tmp_path):

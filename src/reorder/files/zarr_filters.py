@@ -9,7 +9,12 @@ import zarr
 
 from reorder.files.value_checks import Tolerance, check_round_trip
 
-_LOSSY_CODEC_NAMES = ("astype", "bitround", "categorize", "delta", "fixedscaleoffset", "quantize", "zfpy")
+_LOSSY_CODEC_NAMES = (
+    *("astype", "bitround", "categorize", "delta", "fixedscaleoffset", "quantize", "zfpy"),
+    *("cast_value", "scale_offset"),
+)
+_DTYPE_KEYS = ("astype", "encode_dtype", "dtype", "data_type")
+"""The first of these in the configuration of a codec names the dtype of its output."""
 
 
 def _iterate_configurations(codecs: Any) -> Iterator[dict[str, Any]]:
@@ -22,16 +27,22 @@ def _iterate_configurations(codecs: Any) -> Iterator[dict[str, Any]]:
         yield from _iterate_configurations(codec.get("codecs", ()))
 
 
+def _parse_number(value: Any, dtype: np.dtype[Any]) -> float:
+    """Zarr 3 may give the bits of a floating-point number in hexadecimal."""
+    if isinstance(value, str) and value.startswith("0x"):
+        return float(np.frombuffer(bytes.fromhex(value[2:]), dtype.newbyteorder(">"))[0])
+    return float(value)
+
+
 def find_codec_tolerance(array: zarr.Array[Any]) -> Tolerance | None:
     """Return the error that the codecs of array introduce by design, or None if they are lossless."""
     fields: Any = array.metadata.to_dict()
     codecs = fields.get("codecs") or [*(fields["filters"] or ()), fields["compressor"]]
     lossy_codecs = [item for item in _iterate_configurations(codecs) if item["id"] in _LOSSY_CODEC_NAMES]
     absolute, relative, scale, offset = 0.0, 0.0, 1.0, 0.0
+    dtype = array.dtype
     for codec in lossy_codecs:
-        dtype = np.dtype(
-            codec.get("astype") or codec.get("encode_dtype") or codec.get("dtype") or array.dtype
-        )
+        input_dtype, dtype = dtype, np.dtype(next(filter(None, map(codec.get, _DTYPE_KEYS)), dtype))
         epsilon = float(np.finfo(dtype).eps) if dtype.kind == "f" else 0.0
         relative += epsilon
         match codec["id"]:
@@ -39,6 +50,11 @@ def find_codec_tolerance(array: zarr.Array[Any]) -> Tolerance | None:
                 offset += abs(codec["offset"]) / scale
                 scale *= abs(codec["scale"])
                 absolute += 1 / scale + (array.dtype.kind in "iu")
+            case "scale_offset":
+                offset += abs(_parse_number(codec.get("offset", 0), dtype)) / scale
+                scale *= abs(_parse_number(codec.get("scale", 1), dtype))
+            case "cast_value" if dtype.kind in "iu" and input_dtype.kind == "f":
+                absolute += 1 / scale
             case "quantize":
                 absolute += 10.0 ** -codec["digits"] / scale
             case "bitround":

@@ -32,7 +32,7 @@ _TIME_KEYS = ("units", "calendar")
 _NAT_INTEGER = np.iinfo(np.int64).min
 _MAX_EXACT_INTEGER = 2**53
 """In float64."""
-_ORIGIN_KEYS = ("source", "preferred_chunks")
+_ORIGIN_KEYS = ("source", "preferred_chunks", "rasterio_dtype")
 """The encoding of a variable that was opened from a file has one of these."""
 _CALENDAR_ALIASES = {
     "gregorian": "standard",
@@ -61,17 +61,18 @@ def describe_decoding(attributes: Mapping[Any, Any]) -> dict[str, str]:
 
 
 def _is_inherited(variable: xr.Variable) -> bool:
-    """A program names a dtype by a string or a type. Opening records a numpy.dtype."""
-    return isinstance(variable.encoding.get("dtype"), np.dtype) and any(
-        key in variable.encoding for key in _ORIGIN_KEYS
-    )
+    """A program names a dtype by a string or a type. Opening records a numpy.dtype, rioxarray its name."""
+    encoding = variable.encoding
+    if isinstance(dtype := encoding.get("dtype"), np.dtype):
+        return any(key in encoding for key in _ORIGIN_KEYS)
+    return isinstance(dtype, str) and dtype == encoding.get("rasterio_dtype")
 
 
-def request_dtype(encoding: Mapping[Any, Any], dtype: np.dtype[Any] | None) -> dict[Any, Any]:
-    """Return encoding for a write that rounds to dtype, or to the encoded dtype if that is None."""
+def request_dtype(encoding: Mapping[Any, Any], dtype: np.dtype[Any]) -> dict[Any, Any]:
+    """Return encoding for a write that rounds to dtype."""
     requested = {key: value for key, value in encoding.items() if key not in _ORIGIN_KEYS}
     is_packed = _get_packing(encoding) != (1, 0)
-    return requested if dtype is None or dtype.kind in "iu" or is_packed else {**requested, "dtype": dtype}
+    return requested if dtype.kind in "iu" or is_packed else {**requested, "dtype": dtype}
 
 
 def _has_decoded_unsigned_attribute(variable: xr.Variable) -> bool:

@@ -61,8 +61,8 @@ class RasterCheck:
         """Return variable in the dtype of the file, so that rioxarray's cast does nothing."""
         has_dtype = str(self.options.get("dtype")) not in ("None", "complex_int16")
         variable, dtype = variable.copy(deep=False), np.dtype(self.options["dtype"]) if has_dtype else None
-        # Resampling an integer raster yields fractions, which GDAL's own tools round too.
-        variable.encoding = request_dtype(variable.encoding, dtype)
+        if dtype is not None:
+            variable.encoding = request_dtype(variable.encoding, dtype)
         encoded_dtype, fill_value = variable.encoding.get("dtype"), variable.encoding.get("_FillValue")
         if (
             has_dtype
