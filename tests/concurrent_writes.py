@@ -3,9 +3,12 @@
 import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
+import pytest
 import xarray as xr
+import zarr
 
 from reorder.files.sessions import WriteBarrier
 from reorder.files.zarr_transaction import ZarrTransaction
@@ -27,6 +30,18 @@ def run_before_publication(monkeypatch, write, owner=WriteBarrier, name="commit_
         return original(*args)
 
     monkeypatch.setattr(owner, name, write_and_continue)
+
+
+def check_replacement_keeps_other_write(monkeypatch, target, zarr_format, is_append):
+    """The other tool writes as soon as the replacement has begun, before anything is staged."""
+    options = {**target, "consolidated": False, "zarr_format": zarr_format}
+    make_dataset(2, rain=1).to_zarr(**options)
+    array = zarr.open_array(**target, path="rain")
+    write = partial(array.append, [7]) if is_append else partial(array.__setitem__, 1, 7)
+    run_before_publication(monkeypatch, write, ZarrTransaction, "commit")
+    with pytest.raises(FileExistsError, match=r"another writer changed .*rain/"):
+        make_dataset(2, rain=2).chunk().to_zarr(**options, mode="w")
+    assert zarr.open_array(**target, path="rain")[:].tolist() == [1] * (1 + is_append) + [7]
 
 
 def append_concurrently(monkeypatch, lock_module, first_target, second_target):

@@ -1,6 +1,8 @@
 """Concurrent writes to one store equal a serial order of those that returned."""
 
 import itertools
+import os
+from contextlib import nullcontext
 from functools import partial
 
 import numpy as np
@@ -12,7 +14,12 @@ from reorder.errors import SourceChangedError
 from reorder.files import zarr_transaction
 from reorder.files.posix import publication
 from reorder.files.zarr_opening import make_source
-from tests.concurrent_writes import append_concurrently, make_dataset, run_before_publication
+from tests.concurrent_writes import (
+    append_concurrently,
+    check_replacement_keeps_other_write,
+    make_dataset,
+    run_before_publication,
+)
 from tests.killed_writers import check_killed_writer
 
 pytestmark = [pytest.mark.usefixtures("client"), pytest.mark.filterwarnings("ignore::UserWarning")]
@@ -83,6 +90,43 @@ def test_change_of_a_partly_covered_chunk_before_the_tasks_is_a_conflict(tmp_pat
     with pytest.raises(FileExistsError, match="another writer"):
         make_dataset(2, rain=2).chunk().to_zarr(path, region={"time": slice(0, 2)})
     assert read_values(path, "rain") == [1, 1, 1, 7]
+
+
+@pytest.mark.parametrize(("zarr_format", "is_append"), [(2, True), (3, True), (3, False)])
+def test_replacement_keeps_the_write_of_another_program(tmp_path, monkeypatch, zarr_format, is_append):
+    check_replacement_keeps_other_write(monkeypatch, {"store": tmp_path / "a"}, zarr_format, is_append)
+
+
+def test_replacement_through_the_client_keeps_the_append_of_another_thread(monkeypatch):
+    check_replacement_keeps_other_write(monkeypatch, {"store": zarr.storage.MemoryStore()}, 3, is_append=True)
+
+
+@pytest.mark.parametrize("step_name", ["_run_tasks", "_publish_results"])
+@pytest.mark.parametrize(("other_start", "expected"), [(2, [1, -1, 2, -1]), (1, [-1, 2, -1, -1])])
+def test_parts_of_absent_chunks_conflict_only_within_a_chunk(
+    tmp_path, monkeypatch, step_name, other_start, expected
+):
+    def write_element(index, value):
+        make_dataset(1, rain=value).chunk().to_zarr(path, region={"time": slice(index, index + 1)})
+
+    make_dataset(4, rain=0).chunk(time=2).to_zarr(path := tmp_path / "a", compute=False)
+    write_other = partial(write_element, other_start, 2)
+    run_before_publication(monkeypatch, write_other, zarr_transaction.ZarrTransaction, step_name)
+    with pytest.raises(FileExistsError, match="another writer") if other_start == 1 else nullcontext():
+        write_element(0, 1)
+    assert np.nan_to_num(read_values(path, "rain"), nan=-1).tolist() == expected
+
+
+def test_update_is_discarded_if_a_listing_omits_a_staged_chunk(tmp_path, monkeypatch):
+    """NFS can cache the listing of a directory into which other hosts write."""
+    make_dataset(4, rain=0).chunk(time=2).to_zarr(path := tmp_path / "a")
+    listdir = os.listdir
+    monkeypatch.setattr(
+        os, "listdir", lambda item: ["0"] if str(item).endswith("staged/rain/c") else listdir(item)
+    )
+    with pytest.raises(FileNotFoundError, match="rain/c/1 was removed during the write or is not listed"):
+        make_dataset(4, rain=1).chunk(time=2).to_zarr(path, mode="r+")
+    assert read_values(path, "rain") == [0] * 4
 
 
 @pytest.mark.long

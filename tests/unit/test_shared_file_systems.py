@@ -6,14 +6,28 @@ import fcntl
 import io
 import os
 import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
+from reorder.files.owners import LOCK_IDLE_TIMEOUT
 from reorder.files.posix import publication, renames, staging
 from reorder.files.posix.staging import StagedFileWriter, begin_attempt, wait_for_publications
 from reorder.primitives.block_store import DirectoryBlockStore
-from tests.unit.test_staging import OLD_FILES, UPDATED_FILES, publish_files, read_files, write_files
+from tests.unit.test_staging import (
+    OLD_FILES,
+    UPDATED_FILES,
+    publish_files,
+    publish_until_crash,
+    read_files,
+    run_in_fork,
+    write_files,
+)
+
+OTHER_HOST_OWNER = f"{'0' * 16}-1-1-{'0' * 12}"
 
 
 @pytest.fixture
@@ -147,7 +161,7 @@ def test_update_sees_the_chunks_that_another_host_has_added(target, absent_paths
 def test_lock_of_another_host_is_seen(target, absent_paths, monkeypatch, is_writer):
     lock_path = target.with_name(".store.reorder-publishing")
 
-    def report_lock(path):
+    def report_lock(path, *args):
         if os.path.isdir(path) and Path(path) == lock_path:
             raise TimeoutError
 
@@ -165,6 +179,90 @@ def test_wait_ends_if_the_lock_is_removed_during_its_listing(target, monkeypatch
     monkeypatch.setattr(os, "listdir", lambda _: raise_stale_handle(lock_path.rmdir()))
     wait_for_publications(str(target))
     assert not lock_path.exists()
+
+
+class SimulatedClock:
+    """Advances only in sleep, which calls handle_sleep. The time of day is that of a host that is ahead."""
+
+    def __init__(self, handle_sleep=lambda: None):
+        self.seconds, self._handle_sleep = 0.0, handle_sleep
+
+    def time(self):
+        return time.time() + 10**6
+
+    def monotonic(self):
+        return self.seconds
+
+    def sleep(self, seconds):
+        self.seconds += 10
+        self._handle_sleep()
+
+
+def test_lock_is_taken_over_only_after_its_renewals_stop(target, monkeypatch):
+    def renew_lock():
+        if clock.seconds <= 1000:
+            os.utime(directory, (0, clock.seconds))
+
+    (directory := target.with_name(".store.reorder-publishing") / OTHER_HOST_OWNER).mkdir(parents=True)
+    monkeypatch.setattr(publication, "time", clock := SimulatedClock(renew_lock))
+    wait_for_publications(str(target))
+    assert clock.seconds == 1000 + LOCK_IDLE_TIMEOUT and not directory.exists()
+
+
+def test_staging_directory_of_another_host_survives_a_clock_that_is_ahead(target, monkeypatch):
+    (directory := target.with_name(f".store.reorder-{OTHER_HOST_OWNER}")).mkdir()
+    monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 10**6)
+    publish_files(str(target), is_update=True)
+    assert directory.exists()
+
+
+def replace_files_until_crash(paths):
+    publication._apply_in_subprocess = lambda directory, steps: (os.rename(*steps[0]), os._exit(1))
+    with ExitStack() as stack:
+        attempts = [stack.enter_context(begin_attempt(path)) for path in paths]
+        for attempt in attempts:
+            Path(attempt.staged_path).write_text("new")
+        staging.publish_files(attempts)
+
+
+def test_locks_of_one_update_share_a_timeout(tmp_path, monkeypatch):
+    write_files(tmp_path, dict.fromkeys("abc", "old"))
+    paths = [str(tmp_path / name) for name in "abc"]
+    assert run_in_fork(replace_files_until_crash, paths) == 1
+    monkeypatch.setattr(publication, "has_owner_ended", lambda name: False)
+    monkeypatch.setattr(publication, "time", clock := SimulatedClock())
+    wait_for_publications(*paths[::-1])
+    assert clock.seconds == LOCK_IDLE_TIMEOUT
+    assert read_files(tmp_path) == dict.fromkeys("abc", "new")
+
+
+def test_writer_returns_if_a_reader_has_completed_its_plan(target, monkeypatch):
+    def apply_after_takeover(directory, steps):
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(wait_for_publications, str(target)).result()
+        renames.apply_renames(directory, steps)
+
+    monkeypatch.setattr(publication, "LOCK_IDLE_TIMEOUT", 0)
+    monkeypatch.setattr(publication, "_apply_in_subprocess", apply_after_takeover)
+    publish_files(str(target), is_update=True)
+    assert read_files(target) == UPDATED_FILES
+
+
+def crash_with_cached_attributes(target):
+    lstat = os.lstat
+
+    def read_cached_status(path, **options):
+        return os.stat_result(lstat(path, **options), {"st_mtime_ns": 1})
+
+    os.lstat = read_cached_status
+    publish_until_crash(target, True, 3, True)
+
+
+def test_plan_of_a_host_with_cached_attributes_is_completed(target):
+    assert run_in_fork(crash_with_cached_attributes, str(target)) == 1
+    assert read_files(target) not in (OLD_FILES, UPDATED_FILES)
+    wait_for_publications(str(target))
+    assert read_files(target) == UPDATED_FILES
 
 
 def test_late_task_with_cached_directory_handles_cannot_reach_the_target(tmp_path):

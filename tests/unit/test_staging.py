@@ -3,6 +3,7 @@
 import errno
 import multiprocessing
 import os
+import shutil
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -131,8 +132,28 @@ def test_recovery_leaves_a_store_that_another_program_has_rewritten(target):
     Path(target, "zarr.json").write_text("foreign")
     os.utime(Path(target, "zarr.json"), (1, 1))
     files = read_files(target)
+    with pytest.raises(OSError, match=r"changed .*zarr\.json") as caught:
+        wait_for_publications(target)
+    assert read_files(target) == files
+    shutil.rmtree(str(caught.value).rpartition("remove ")[2])
     wait_for_publications(target)
     assert read_files(target) == files
+
+
+@pytest.mark.parametrize("new_files", [{}, {"zarr.json": "foreign"}])
+def test_recovery_drops_the_plan_of_a_store_that_was_removed(target, new_files):
+    assert run_in_fork(publish_until_crash, target, True, 3, True) == 1
+    os.rename(target, f"{target}.old")
+    write_files(target, new_files)
+    wait_for_publications(target)
+    assert read_files(target) == new_files
+
+
+def test_recovery_applies_a_plan_whose_first_rename_may_be_in_flight(target):
+    assert run_in_fork(publish_until_crash, target, True, 2, True) == 1
+    assert read_files(target) == OLD_FILES
+    wait_for_publications(target)
+    assert read_files(target) == UPDATED_FILES
 
 
 def test_concurrent_attempt_survives_cleanup_and_cannot_undo_a_newer_write(tmp_path, target):

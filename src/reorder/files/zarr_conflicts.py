@@ -1,51 +1,59 @@
 """Detects the changes of other writers that the values read through an OverlayStore do not show."""
 
-from collections.abc import Hashable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from dataclasses import replace
+from functools import partial
+from itertools import product
+from math import prod
 from typing import Any
 
 import zarr
 from zarr.abc.store import Store
 
 from reorder.errors import SourceChangedError
-from reorder.files.chunk_files import make_conflict_error
+from reorder.files.chunk_files import check_versions, make_conflict_error
 from reorder.files.locations import join_key
 from reorder.files.object_store.clients import make_client
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS, wait_for
+from reorder.files.posix.recorded_files import RecordedFiles, read_file_versions
 from reorder.files.posix.snapshots import DirectorySnapshot
 from reorder.files.zarr_keys import is_metadata_key
+from reorder.files.zarr_layout import count_cells
+from reorder.files.zarr_metadata import get_layout
 from reorder.files.zarr_overlay import OverlayStore
 from reorder.files.zarr_source import ZarrSource
 from reorder.protocol.grid import Region
 
+MAX_ENUMERATED_FILE_COUNT = 1 << 20
+"""A sparse array can have far more absent chunks than a plan can hold."""
+
 
 class PartlyWrittenFiles:
-    """The files of one array whose old values tasks merge with new ones."""
+    """The files of one array whose old values tasks merge with new ones. They read those from source."""
 
     def __init__(self, source: ZarrSource, regions: list[Region]) -> None:
         """Each of regions is that of one file."""
-        self._source, self._snapshot, self._regions = source, source.snapshot, regions
+        self.source, self._regions = source, regions
         self._names = [name for region in regions for name in source.iterate_names(region)]
-        self._states = self._read_states() if isinstance(self._snapshot, DirectorySnapshot) else None
-
-    def _read_states(self) -> list[Hashable] | None:
-        try:
-            if isinstance(self._snapshot, DirectorySnapshot):
-                # A file that is moved in with its directory keeps an earlier ctime, which a snapshot accepts.
-                return self._snapshot.read_states(self._names)
-            if self._snapshot.pins is None:
-                self._snapshot.read_files((name, lambda file: None) for name in self._names)
-            else:
-                with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:
-                    list(pool.map(self._source.check_region, self._regions))
-        except SourceChangedError as error:
-            raise make_conflict_error(self._snapshot.path) from error
-        return None
+        if isinstance(source.snapshot, DirectorySnapshot):
+            # That snapshot takes each new neighbor of an absent file for a change of the file.
+            snapshot = RecordedFiles(source.path, read_file_versions(source.path, self._names))
+            self.source = replace(source, snapshot=snapshot)
 
     def check_unchanged(self) -> None:
-        if self._read_states() != self._states:
-            raise make_conflict_error(self._snapshot.path)
+        snapshot = self.source.snapshot
+        try:
+            if isinstance(snapshot, RecordedFiles):
+                versions = read_file_versions(snapshot.path, self._names)
+                check_versions(snapshot.versions, versions, partial(join_key, snapshot.path))
+            elif snapshot.pins is None:
+                snapshot.read_files((name, lambda file: None) for name in self._names)
+            else:
+                with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:
+                    list(pool.map(self.source.check_region, self._regions))
+        except SourceChangedError as error:
+            raise make_conflict_error(snapshot.path) from error
 
 
 class StagedDimensions:
@@ -68,12 +76,27 @@ class StagedDimensions:
         return None
 
 
+def list_replaced_chunk_keys(store: OverlayStore) -> list[str]:
+    """Return the keys of all chunk files of the arrays that replace something, staged or not."""
+    keys: list[str] = []
+    for path in {key.rpartition("/")[0] for key in store.changed_keys if is_metadata_key(key)}:
+        if store.is_replaced(path) and (array := _open_array(store, path)) is not None:
+            layout = get_layout(array)
+            if prod(counts := count_cells(layout.shape, layout.file_shape)) <= MAX_ENUMERATED_FILE_COUNT:
+                positions = product(*map(range, counts))
+                keys += (join_key(path, layout.key_format.format(*position)) for position in positions)
+    return keys
+
+
+def _open_array(store: Store, path: str) -> zarr.Array[Any] | None:
+    with suppress(FileNotFoundError, NotADirectoryError, ValueError):
+        return zarr.open_array(store, path=path, mode="r")
+    return None
+
+
 def _read_sizes(store: Store, path: str) -> dict[str, int]:
     """Return the length of each named dimension. Anything but an array has none."""
-    with suppress(FileNotFoundError, NotADirectoryError, ValueError):
-        array = zarr.open_array(store, path=path, mode="r")
-        names: Any = getattr(array.metadata, "dimension_names", None) or array.attrs.get(
-            "_ARRAY_DIMENSIONS", ()
-        )
-        return {name: size for name, size in zip(names, array.shape, strict=False) if name}
-    return {}
+    if (array := _open_array(store, path)) is None:
+        return {}
+    names: Any = getattr(array.metadata, "dimension_names", None) or array.attrs.get("_ARRAY_DIMENSIONS", ())
+    return {name: size for name, size in zip(names, array.shape, strict=False) if name}

@@ -1,8 +1,8 @@
 """A zarr Store that shows a target with staged changes on top, and never writes to the target."""
 
 import copy
-from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
-from typing import Self
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
+from typing import Any, Self
 
 import xxhash
 from zarr.abc.store import ByteRequest, Store
@@ -45,8 +45,12 @@ class OverlayStore(Store):
 
     supports_writes = supports_deletes = supports_listing = True
 
-    def __init__(self, target: Store, staged: StorePath) -> None:
+    def __init__(
+        self, target: Store, staged: StorePath, record_versions: Callable[[str], Awaitable[None]]
+    ) -> None:
+        """record_versions is called with each prefix that is about to be replaced."""
         super().__init__()
+        self._record_versions: Callable[[str], Awaitable[None]] | None = record_versions
         self._target = allow_missing_nodes(target)
         self._staged = staged
         self.replaced_prefixes: set[str] = set()
@@ -57,6 +61,10 @@ class OverlayStore(Store):
         """The first listing of the target, by prefix."""
         self._buffers = _Buffers()
 
+    def __getstate__(self) -> dict[str, Any]:
+        """Dask's workers only write chunks."""
+        return {**vars(self), "_record_versions": None}
+
     def __eq__(self, other: object) -> bool:
         return isinstance(other, OverlayStore) and other._staged == self._staged
 
@@ -65,6 +73,7 @@ class OverlayStore(Store):
 
     def with_read_only(self, read_only: bool = False) -> Self:
         store = copy.copy(self)
+        store._record_versions = self._record_versions
         store._read_only, store._is_open = read_only, False
         return store
 
@@ -187,6 +196,8 @@ class OverlayStore(Store):
         for key in [key for key in self.changed_keys if is_at_or_below(key, prefix)]:
             await self._remove_staged(key)
         if not self.is_replaced(prefix):
+            assert self._record_versions is not None
+            await self._record_versions(prefix)
             self.replaced_prefixes -= {
                 item for item in self.replaced_prefixes if is_at_or_below(item, prefix)
             }

@@ -31,11 +31,11 @@ from reorder.files.opened_arrays import forget_sources
 from reorder.files.patching import surround_patch
 from reorder.files.posix.filesystem import remove_tree
 from reorder.files.posix.staging import StagedFileWriter
-from reorder.files.posix.zarr_staging import begin_directory_staging
+from reorder.files.posix.zarr_staging import DirectoryStagingArea, begin_directory_staging
 from reorder.files.sessions import WriteBarrier
 from reorder.files.streaming import stream_array
 from reorder.files.task_results import Sink, run_staging_tasks
-from reorder.files.zarr_conflicts import PartlyWrittenFiles, StagedDimensions
+from reorder.files.zarr_conflicts import PartlyWrittenFiles, StagedDimensions, list_replaced_chunk_keys
 from reorder.files.zarr_filters import find_codec_tolerance
 from reorder.files.zarr_keys import METADATA_NAMES, NODE_METADATA_NAMES
 from reorder.files.zarr_layout import ZarrLayout, iterate_cells, make_selection
@@ -67,6 +67,9 @@ class StagingArea(Protocol):
 
     def get_path(self, key: str) -> str:
         """Return the name by which a source knows a key of the target."""
+
+    async def record_versions(self, prefix: str) -> None:
+        """Have publish raise if another writer changes anything at or below prefix from now on."""
 
     def create_writer(self, prefix: str) -> FileWriter | None:
         """Return the writer of the array at prefix, or None if tasks cannot write to this area."""
@@ -110,7 +113,7 @@ class ZarrTransaction:
     def __init__(self, area: StagingArea, barrier: WriteBarrier) -> None:
         self._area = area
         self._barrier = barrier
-        self.store = OverlayStore(area.target, area.staged)
+        self.store = OverlayStore(area.target, area.staged, area.record_versions)
         if isinstance(area, ObjectStagingArea):
             self.store.preload_target(area.initial_values, area.initial_names)
         self._task_writes: list[_TaskWrite] = []
@@ -167,9 +170,12 @@ class ZarrTransaction:
             return
         layout = get_layout(target)
         aligned_region = tuple(layout.align_range(axis, *span) for axis, span in enumerate(region))
-        has_old_files = self._record_keys(target.path, layout, region)
+        self._written_keys.update(keys := self._list_updated_keys(target.path, layout, region))
+        has_old_files = not self.store.is_replaced(target.path)
+        if isinstance(self._area, DirectoryStagingArea):
+            self._area.task_keys.extend(keys)
         if isinstance(writer, UploadWriter):
-            writer = writer._replace(reads_versions=has_old_files)
+            writer = writer._replace(has_old_files=has_old_files)
         writes_empty_chunks = target.config.write_empty_chunks or target.fill_value is None
         origin = tuple(start for start, _ in aligned_region)
         # Only the files of a directory are published without being named by a result.
@@ -192,17 +198,15 @@ class ZarrTransaction:
         self._client_writes.append(write)
 
     def declare_write(self, target: zarr.Array[Any], starts: tuple[int, ...], shape: tuple[int, ...]) -> None:
-        self._record_keys(target.path, get_layout(target), _make_region(starts, shape))
+        region = _make_region(starts, shape)
+        self._written_keys.update(self._list_updated_keys(target.path, get_layout(target), region))
 
-    def _record_keys(self, prefix: str, layout: ZarrLayout, region: Region) -> bool:
-        """Return whether the array at prefix may have files in the target."""
+    def _list_updated_keys(self, prefix: str, layout: ZarrLayout, region: Region) -> list[str]:
+        """Return the files of region, unless the array at prefix is replaced as a whole."""
         if self.store.is_replaced(prefix):
-            return False
+            return []
         cells = iterate_cells(make_selection(region), layout.file_shape)
-        self._written_keys.update(
-            join_key(prefix, layout.key_format.format(*cell.position)) for cell in cells
-        )
-        return True
+        return [join_key(prefix, layout.key_format.format(*cell.position)) for cell in cells]
 
     def _open_old_values(self, target: zarr.Array[Any], layout: ZarrLayout, region: Region) -> Source:
         snapshot = make_source(zarr.open_array(self._area.target, path=target.path, mode="r")).snapshot
@@ -213,9 +217,8 @@ class ZarrTransaction:
             )
             if tuple(map(len, inner)) != get_region_shape(file_region):
                 regions.append(file_region)
-        source = ZarrSource(snapshot, layout)
-        self._partly_written_files.append(PartlyWrittenFiles(source, regions))
-        payload = pack_source(source)
+        self._partly_written_files.append(files := PartlyWrittenFiles(ZarrSource(snapshot, layout), regions))
+        payload = pack_source(files.source)
         return Source(
             layout.shape,
             encode_dtype(layout.dtype),
@@ -237,6 +240,8 @@ class ZarrTransaction:
             self._barrier.protect_readers(replaced_paths, changed_paths := list(map(self.get_path, keys)))
             forget_sources(changed_paths)
         if isinstance(area := self._area, ObjectStagingArea):
+            if area.may_hide_old_objects:
+                area.replaced_chunk_keys = list_replaced_chunk_keys(self.store)
             if self._client_writes:
                 self._write_in_client()
             # Tasks read nothing that the client stages.

@@ -9,6 +9,7 @@ import zarr
 from reorder.files.object_store import clients
 from reorder.files.object_store.fsspec_clients import S3Client
 from reorder.files.object_store.s3_transfers import S3Transfers, TransferError
+from reorder.files.zarr_keys import is_metadata_key
 
 s3fs = pytest.importorskip("s3fs")
 
@@ -21,10 +22,14 @@ request_hooks = {}
 
 UPLOAD_REQUEST = ("POST", "store.zarr/c/2/0?uploads")
 COMPLETION_REQUEST = ("POST", "store.zarr/c/2/0?uploadId")
+STAGING_REQUEST = ("PUT", "staged/c/2/0")
+COPY_REQUEST = ("PUT", "store.zarr/c/2/0")
+"""The last two take the place of the first two for a chunk that replaces an object."""
 
 
 def intercept_completions(monkeypatch, hook):
-    """Call hook with the path before each completion of an upload. It may block, or raise OSError."""
+    """Call hook with the path before each completion or copy of a chunk. It may block, or raise OSError."""
+    copy_object = S3Client.copy_object
     complete_in_loop, complete_in_thread = S3Client.complete_upload, S3Transfers.complete_upload
 
     async def intercept_in_loop(client, key, upload):
@@ -38,6 +43,12 @@ def intercept_completions(monkeypatch, hook):
             raise TransferError from error
         complete_in_thread(transfers, path, upload)
 
+    async def intercept_copy(client, source_key, key):
+        if "/staged/" in source_key and not is_metadata_key(key):
+            await asyncio.to_thread(hook, client._get_path(key))
+        await copy_object(client, source_key, key)
+
+    monkeypatch.setattr(S3Client, "copy_object", intercept_copy)
     monkeypatch.setattr(S3Client, "complete_upload", intercept_in_loop)
     monkeypatch.setattr(S3Transfers, "complete_upload", intercept_in_thread)
 

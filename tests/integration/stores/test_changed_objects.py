@@ -2,6 +2,7 @@
 
 import functools
 import http.server
+import itertools
 import shutil
 import threading
 from contextlib import suppress
@@ -15,7 +16,7 @@ import zarr
 import reorder as ro
 from reorder.errors import CorruptSourceError, SourceChangedError
 from reorder.files.object_store.fsspec_clients import S3Client
-from tests.integration.stores.s3_requests import SECRET, VALUES
+from tests.integration.stores.s3_requests import SECRET, VALUES, read_objects
 
 pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
 
@@ -116,19 +117,41 @@ def test_incomplete_listing_gives_no_fill_values(url, options, monkeypatch, omit
         ro.to_zarr(ro.zeros(3), url, overwrite=True, storage_options=options)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an overwrite removes only listed objects")
-def test_overwrite_removes_a_chunk_that_the_listing_omits(url, options, monkeypatch):
+def omit_from_listings(monkeypatch, key, is_omitted=lambda: True):
     """SeaweedFS 4.18 ends the listing of a directory early if deletions have left empty subdirectories."""
-    ro.to_zarr(ro.asarray(VALUES, chunks=VALUES.shape), url, storage_options=options)
     list_objects = S3Client.list_objects
 
     async def list_some_objects(client, prefix):
-        return {name: info for name, info in (await list_objects(client, prefix)).items() if name != "c/0/0"}
+        objects = await list_objects(client, prefix)
+        return {name: info for name, info in objects.items() if name != key or not is_omitted()}
 
     monkeypatch.setattr(S3Client, "list_objects", list_some_objects)
-    fill_values = ro.full(VALUES.shape, np.nan, chunks=VALUES.shape)
-    ro.to_zarr(fill_values, url, overwrite=True, storage_options=options)
-    np.testing.assert_array_equal(zarr.open_array(url, storage_options=options)[...], np.nan)
+
+
+@pytest.mark.parametrize("is_template", [False, True])
+def test_overwrite_removes_a_chunk_that_the_listing_omits(url, options, monkeypatch, is_template):
+    dataset = xr.Dataset({"t": (("time", "x"), VALUES)}).chunk(time=4)
+    dataset.to_zarr(url, storage_options=options)
+    omit_from_listings(monkeypatch, "t/c/1/0")
+    (dataset * np.nan).to_zarr(url, mode="w", compute=not is_template, storage_options=options)
+    np.testing.assert_array_equal(zarr.open_array(url, path="t", storage_options=options)[...], np.nan)
+
+
+@pytest.mark.parametrize(
+    "is_first",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=FileExistsError, reason="the object looks new")
+        ),
+    ],
+)
+def test_overwrite_succeeds_if_only_one_listing_omits_a_chunk(url, options, monkeypatch, is_first):
+    ro.to_zarr(ro.asarray(VALUES, chunks=(4, 6)), url, storage_options=options)
+    listing_indices = itertools.count()
+    omit_from_listings(monkeypatch, "c/1/0", lambda: (next(listing_indices) == 0) == is_first)
+    ro.to_zarr(ro.asarray(-VALUES[:4]), url, overwrite=True, storage_options=options)
+    assert sorted(read_objects(url, options)) == [f"{url[5:]}/c/0/0", f"{url[5:]}/zarr.json"]
 
 
 def test_error_of_the_service_is_not_corruption(tmp_path):

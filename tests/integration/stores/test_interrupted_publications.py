@@ -25,6 +25,8 @@ from reorder.files.object_store.fsspec_clients import S3Client
 from reorder.files.object_store.store_client import StoreClient
 from tests.integration.stores.s3_requests import (
     COMPLETION_REQUEST,
+    COPY_REQUEST,
+    STAGING_REQUEST,
     UPLOAD_REQUEST,
     VALUES,
     intercept_completions,
@@ -44,7 +46,7 @@ from reorder.files.object_store import fsspec_clients
 address, url, options = sys.argv[1], sys.argv[2], json.loads(sys.argv[3])
 fsspec_clients.MIN_THREADED_UPLOADS = int(sys.argv[4])
 with ro.connect(address):
-    ro.to_zarr(-ro.from_zarr(url, storage_options=options), url, overwrite=True, storage_options=options)
+    ro.to_zarr(-ro.from_zarr(sys.argv[5], storage_options=options), url, True, storage_options=options)
 """
 
 
@@ -72,16 +74,34 @@ def test_next_reader_completes_an_abandoned_publication(url, options, monkeypatc
     np.testing.assert_array_equal(ro.from_zarr(url, storage_options=options).compute(), -VALUES)
 
 
+def kill_writer(cluster, source_url, url, options, request_key):
+    arguments = [cluster.address, url, json.dumps(options), str(fsspec_clients.MIN_THREADED_UPLOADS)]
+    with subprocess.Popen([sys.executable, "-c", CLIENT_PROGRAM, *arguments, source_url]) as process:
+        request_hooks[request_key] = process.kill
+    assert process.returncode == -signal.SIGKILL
+
+
 @pytest.mark.long
-@pytest.mark.parametrize(("request_key", "sign"), [(UPLOAD_REQUEST, 1), (COMPLETION_REQUEST, -1)])
+@pytest.mark.parametrize("request_key", [UPLOAD_REQUEST, COMPLETION_REQUEST])
 @pytest.mark.usefixtures("completion_path")
+def test_killed_client_leaves_no_store_or_the_new_one(client, cluster, url, options, request_key):
+    zarr.create_array(f"{url}.source", data=VALUES, chunks=(2, 6), storage_options=options)
+    client.close()
+    kill_writer(cluster, f"{url}.source", url, options, request_key)
+    with ro.connect(cluster.address):
+        if request_key == UPLOAD_REQUEST:
+            with pytest.raises(FileNotFoundError):
+                ro.from_zarr(url, storage_options=options)
+            ro.to_zarr(ro.asarray(-VALUES), url, storage_options=options)
+        np.testing.assert_array_equal(ro.from_zarr(url, storage_options=options).compute(), -VALUES)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(("request_key", "sign"), [(STAGING_REQUEST, 1), (COPY_REQUEST, -1)])
 def test_killed_client_leaves_the_old_or_the_new_store(client, cluster, url, options, request_key, sign):
     zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
     client.close()
-    arguments = [cluster.address, url, json.dumps(options), str(fsspec_clients.MIN_THREADED_UPLOADS)]
-    with subprocess.Popen([sys.executable, "-c", CLIENT_PROGRAM, *arguments]) as process:
-        request_hooks[request_key] = process.kill
-    assert process.returncode == -signal.SIGKILL
+    kill_writer(cluster, url, url, options, request_key)
     with ro.connect(cluster.address):
         array = ro.from_zarr(url, storage_options=options)
         np.testing.assert_array_equal(array.compute(), sign * VALUES)
@@ -113,7 +133,6 @@ def test_writer_retries_after_a_reader_has_aborted_its_publication(url, options,
 @pytest.mark.long
 @pytest.mark.usefixtures("completion_path")
 def test_completion_that_outlasts_an_interrupt_changes_no_later_store(url, options, monkeypatch):
-    zarr.create_array(url, data=VALUES, chunks=(4, 6), storage_options=options)
     is_interrupted, is_resumed = threading.Event(), threading.Event()
 
     def interrupt_and_block(path):
@@ -128,7 +147,7 @@ def test_completion_that_outlasts_an_interrupt_changes_no_later_store(url, optio
         signal.signal(signal.SIGINT, signal.default_int_handler),
     )
     try:
-        with pytest.raises(KeyboardInterrupt):
+        with pytest.raises(KeyboardInterrupt, match="may have committed"):
             ro.to_zarr(ro.asarray(-VALUES, chunks=(4, 6)), url, overwrite=True, storage_options=options)
         np.testing.assert_array_equal(zarr.open_array(url, mode="r", storage_options=options), -VALUES)
         ro.to_zarr(ro.asarray(VALUES * 2, chunks=(4, 6)), url, overwrite=True, storage_options=options)
@@ -208,7 +227,7 @@ def test_write_completes_after_a_node_is_killed(cluster, url, options):
     zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
     array = -ro.from_zarr(url, storage_options=options)
     cluster.add_node()
-    request_hooks[UPLOAD_REQUEST] = lambda: cluster.kill_node(0)
+    request_hooks[STAGING_REQUEST] = lambda: cluster.kill_node(0)
     ro.to_zarr(array, url, overwrite=True, storage_options=options)
     assert not request_hooks
     np.testing.assert_array_equal(zarr.open_array(url, mode="r", storage_options=options), -VALUES)

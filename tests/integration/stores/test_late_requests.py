@@ -8,6 +8,7 @@ from functools import partial
 
 import numpy as np
 import pytest
+import s3fs
 import zarr
 
 import reorder as ro
@@ -87,7 +88,12 @@ def test_late_deletion_removes_no_chunk_of_a_later_write(url, options, monkeypat
 @pytest.mark.long
 @pytest.mark.usefixtures("completion_path")
 @pytest.mark.parametrize("row_count", [4, 8])
-def test_late_completion_changes_no_later_write(url, options, monkeypatch, write_values, row_count):
+@pytest.mark.parametrize("is_upload", [True, False])
+def test_late_completion_changes_no_later_write(
+    url, options, monkeypatch, write_values, row_count, is_upload
+):
+    if is_upload:
+        s3fs.S3FileSystem(**options).rm(url, recursive=True)
     with suspend_write(monkeypatch, lambda: write_values(-VALUES), "complete_upload", "c/1/0"):
         write_values(VALUES[:row_count] * 2)
         expected_objects = read_objects(f"{url}/c", options)
@@ -163,6 +169,7 @@ def test_plan_whose_lock_was_deleted_is_completed_before_a_later_commit(
 @pytest.mark.usefixtures("completion_path")
 def test_client_without_uploads_leaves_their_plan_to_another(url, options, monkeypatch, write_values):
     (store_client := make_store_client(url, options)).has_uploads = False
+    s3fs.S3FileSystem(**options).rm(url, recursive=True)
     with suspend_write(monkeypatch, lambda: write_values(-VALUES), "complete_upload", "c/1/0"):
         lock = wait_for(publication.read_locks(store_client))[0]
         with pytest.raises(OSError, match="open it once by its s3:// URL"):

@@ -29,20 +29,19 @@ def test_uploads_of_a_killed_node_are_aborted(url, options):
 
 
 def test_upload_of_another_tool_is_kept(url, options):
-    ro.to_zarr(ro.zeros(4), url, storage_options=options)
     bucket, key, _ = (file_system := s3fs.S3FileSystem(**options)).split_path(f"{url}/c/0")
     file_system.call_s3("create_multipart_upload", Bucket=bucket, Key=key)
-    ro.to_zarr(ro.ones(4), url, overwrite=True, storage_options=options)
+    ro.to_zarr(ro.ones(4), url, storage_options=options)
     assert len(list_uploads(url, options)) == 1
 
 
 @pytest.mark.parametrize("is_nested", [False, True])
 def test_uploads_of_a_concurrent_write_are_kept(url, options, monkeypatch, is_nested):
     def write_values(value, store=url, group="daily", mode="r+"):
-        dataset = xr.Dataset({"t": ("x", np.full(4, value))}).chunk()
+        dataset = xr.Dataset({"t": ("x", np.full(4, value, float))}).chunk()
         dataset.to_zarr(store, group=group, mode=mode, consolidated=False, storage_options=options)
 
-    write_values(1, mode="w")
+    write_values(np.nan, mode="w")  # Only an absent chunk is uploaded.
     monkeypatch.setattr(staging, "_get_epoch", itertools.count().__next__)  # As if nodes kept failing.
     target = (f"{url}/daily", None) if is_nested else ()
     run_before_publication(monkeypatch, lambda: write_values(2, *target))
@@ -86,7 +85,7 @@ def test_uploads_of_a_killed_executor_are_aborted(url, options):
 def test_uploads_of_a_killed_node_are_aborted_if_writes_overlap(url, options, monkeypatch):
     def write_variables(names, mode="r+"):
         dataset = xr.Dataset({name: (("y", "x"), ro.ones((3, 200_000), chunks=(1, -1))) for name in names})
-        dataset.to_zarr(url, mode=mode, consolidated=False, storage_options=options)
+        dataset.to_zarr(url, mode=mode, compute=mode == "r+", consolidated=False, storage_options=options)
 
     def write_during_node_loss():
         request_hooks["POST", "a/c/2/0?uploads"] = lambda: (cluster.kill_node(0), cluster.add_node())

@@ -9,7 +9,7 @@ import zarr
 
 from reorder.files.object_store import clients, publication, staging
 from reorder.files.object_store.fsspec_clients import S3Client
-from tests.concurrent_writes import append_concurrently, make_dataset
+from tests.concurrent_writes import append_concurrently, check_replacement_keeps_other_write, make_dataset
 from tests.integration.stores.s3_requests import intercept_completions
 
 pytestmark = [pytest.mark.long, pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")]
@@ -56,6 +56,12 @@ def test_interrupted_plan_precedes_a_write_by_another_url(url, options, targets,
     abandon_update(first_target, monkeypatch)
     make_dataset(2, rain=2).chunk().to_zarr(**second_target, mode="r+", consolidated=False)
     assert xr.open_zarr(**first_target, consolidated=False).rain.values.tolist() == [2, 2]
+
+
+@pytest.mark.parametrize("has_uploads", [True, False])
+def test_replacement_keeps_the_append_of_another_tool(url, options, monkeypatch, has_uploads):
+    monkeypatch.setattr(S3Client, "has_uploads", has_uploads)
+    check_replacement_keeps_other_write(monkeypatch, {"store": url, "storage_options": options}, 2, True)
 
 
 @pytest.mark.usefixtures("completion_path")

@@ -18,7 +18,6 @@ from tests.integration.stores.s3_requests import VALUES, list_uploads, make_stor
 
 def abandon_write_before_its_mark(url, options, monkeypatch):
     """Leave a committed plan whose staged objects have been removed."""
-    zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
     write_object = S3Client.write_object
 
     async def write_unless_decision(client, key, data):
@@ -52,8 +51,7 @@ def test_plan_is_completed_without_its_staged_objects(url, options, monkeypatch)
 def test_plan_does_not_accept_other_contents_as_its_copy(url, options, monkeypatch):
     client = abandon_write_before_its_mark(url, options, monkeypatch)
     wait_for(client.write_object("zarr.json", publication.PLACEHOLDER))
-    monkeypatch.setattr(publication._PlanRun._publish_key, "__defaults__", ((),))
-    with pytest.raises(OSError, match="removed by another program"):
+    with pytest.raises(OSError, match=r"another program has changed zarr\.json"):
         ro.from_zarr(url, storage_options=options)
 
 
@@ -110,8 +108,9 @@ def test_aborted_upload_is_detected_on_a_service_that_lists_no_uploads(url, opti
     monkeypatch.setattr("reorder.files.object_store.fsspec_clients._services_without_upload_listing", set())
     monkeypatch.setattr(s3fs.S3FileSystem, "_call_s3", call_or_list_nothing)
     ro.to_zarr(ro.asarray(VALUES), url, storage_options=options)
+    s3fs.S3FileSystem(**options).rm(url, recursive=True)
     monkeypatch.setattr(zarr_transaction, "run_staging_tasks", run_and_abort)
     with pytest.raises(OSError, match="discarded"):
         ro.to_zarr(ro.asarray(-VALUES), url, overwrite=True, storage_options=options)
     assert len(listing_calls) == 1
-    np.testing.assert_array_equal(zarr.open_array(url, storage_options=options), VALUES)
+    assert not read_objects(url, options)

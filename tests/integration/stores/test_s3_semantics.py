@@ -78,6 +78,15 @@ def test_update_is_whole_although_later_requests_outrank_uploads(url, options, m
     target = {"store": url, "storage_options": options, "consolidated": False}
     make_dataset(2, rain=1).chunk(time=1).to_zarr(**target, encoding={"rain": {"fill_value": 0}})
     array = zarr.open_array(url, path="rain", storage_options=options)
+    prepare_tasks = staging.ObjectStagingArea.prepare_tasks
+
+    def remove_before_tasks(*args):
+        """Only an absent chunk is uploaded."""
+        if remaining_values and remaining_values[0]:
+            array[0] = 0
+        prepare_tasks(*args)
+
+    monkeypatch.setattr(staging.ObjectStagingArea, "prepare_tasks", remove_before_tasks)
     publish, complete_upload = staging.ObjectStagingArea.publish, S3Client.complete_upload
     remaining_values, outranked_ids = list(other_values), set()
 
@@ -112,11 +121,13 @@ def test_repeated_uploads_repeat_no_function_and_no_increment(
 
     def write_before_publication(*args):
         if remaining_values:
-            array[0] = remaining_values.pop()
+            array[len(remaining_values) - 1] = remaining_values[-1]
+            remaining_values.pop()
         publish(*args)
 
     target = {"store": url, "storage_options": options, "consolidated": False}
-    make_dataset(2, rain=1).chunk(time=1).to_zarr(**target)
+    encoding = {"rain": {"fill_value": 1, "write_empty_chunks": False}}
+    make_dataset(2, rain=1).chunk(time=1).to_zarr(**target, encoding=encoding)
     array = zarr.open_array(url, path="rain", storage_options=options)
     publish, remaining_values = staging.ObjectStagingArea.publish, [7, 8]
     monkeypatch.setattr(staging.ObjectStagingArea, "publish", write_before_publication)
@@ -126,3 +137,26 @@ def test_repeated_uploads_repeat_no_function_and_no_increment(
         (rain + rain.copy(data=results)).to_dataset(name="rain").to_zarr(**target, mode="r+")
     assert not remaining_values and array[:].tolist() == [3, 3]
     assert (tmp_path / "calls").read_text() == "xx"
+
+
+def test_prefix_of_an_incomplete_upload_is_no_entry(url, options, monkeypatch):
+    """With a delimiter, a directory bucket lists it."""
+    list_names = S3Client.list_names
+
+    async def list_with_uploads(client, prefix):
+        return [*await list_names(client, prefix), "c"]
+
+    monkeypatch.setattr(S3Client, "list_names", list_with_uploads)
+    ro.to_zarr(ro.ones(2), url, storage_options=options)
+    assert zarr.open_array(url, storage_options=options)[:].tolist() == [1, 1]
+    s3fs.S3FileSystem(**options).pipe(f"{url}.other/c/text", b"text")
+    with pytest.raises(FileExistsError, match="not a Zarr store"):
+        ro.to_zarr(ro.ones(2), f"{url}.other", overwrite=True, storage_options=options)
+
+
+def test_upload_is_completed_after_a_late_request_has_changed_the_etag_of_a_part(url, options):
+    store_client = make_store_client(url, options)
+    upload = wait_for(store_client.begin_upload("a"))
+    store_client.upload_part("a", upload, 1, [b"data"])
+    wait_for(store_client.complete_upload("a", upload._replace(part_tags=('"etag of the retry"',))))
+    assert wait_for(store_client.read_object("a")) == b"data"

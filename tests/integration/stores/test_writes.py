@@ -15,11 +15,11 @@ from reorder.files.object_store.writers import PART_BYTES
 from tests.integration.stores.s3_requests import (
     SECRET,
     VALUES,
-    intercept_completions,
     list_uploads,
     make_store_client,
     read_objects,
 )
+from tests.support import wait_until
 
 pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
 
@@ -100,22 +100,25 @@ def test_chunks_are_not_copied_and_a_failed_write_leaves_no_upload(tmp_path, url
 
 
 @pytest.mark.long_except("upload")
-@pytest.mark.parametrize("lost_object", ["upload", "metadata", "report"])
+@pytest.mark.parametrize("lost_object", ["upload", "chunk", "metadata", "report"])
 def test_update_that_is_not_wholly_staged_is_discarded(url, options, monkeypatch, lost_object):
-    zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
+    if lost_object != "upload":
+        zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
     file_system, before = s3fs.S3FileSystem(**options, use_listings_cache=False), read_objects(url, options)
     run_staging_tasks = zarr_transaction.run_staging_tasks
 
     def run_and_remove(*args):
-        results, upload = run_staging_tasks(*args), list_uploads(url, options)[0]
+        results = run_staging_tasks(*args)
         if lost_object == "upload":
+            upload = list_uploads(url, options)[0]
             file_system.call_s3(
                 "abort_multipart_upload", Bucket="bucket", Key=upload["Key"], UploadId=upload["UploadId"]
             )
         elif lost_object == "report":
             del results[-2:]
         else:
-            file_system.rm(file_system.glob(f"{url}/.reorder-staging/*/staged/zarr.json"))
+            pattern = f"{url}/.reorder-staging/*/staged/{'c/0/0' if lost_object == 'chunk' else 'zarr.json'}"
+            file_system.rm(wait_until(lambda: file_system.glob(pattern)))
         return results
 
     monkeypatch.setattr(zarr_transaction, "run_staging_tasks", run_and_remove)
@@ -148,9 +151,7 @@ def test_large_chunk_is_uploaded_in_concurrent_parts(url, options):
 
 def test_write_with_a_checksum_algorithm_uses_no_multipart_upload(url, options, monkeypatch):
     """S3 and MinIO would refuse its completion after the commit. moto does not."""
-    zarr.create_array(url, data=VALUES, chunks=(4, 6), storage_options=options)
-    intercept_completions(monkeypatch, (completed_paths := []).append)
+    monkeypatch.delattr(S3Client, "complete_upload")
     checksum_options = options | {"s3_additional_kwargs": {"ChecksumAlgorithm": "SHA256"}}
     ro.to_zarr(ro.asarray(-VALUES, chunks=(4, 6)), url, overwrite=True, storage_options=checksum_options)
-    assert not completed_paths
     np.testing.assert_array_equal(zarr.open_array(url, mode="r", storage_options=options), -VALUES)

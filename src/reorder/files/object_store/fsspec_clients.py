@@ -27,6 +27,7 @@ from reorder.files.object_store.s3_transfers import (
     get_transfers,
 )
 from reorder.files.object_store.store_client import (
+    NodeContents,
     ObjectInfo,
     StoreClient,
     Upload,
@@ -34,6 +35,7 @@ from reorder.files.object_store.store_client import (
     translate_transient_errors,
 )
 from reorder.files.object_store.tar_members import serialize_tar_reads
+from reorder.files.zarr_keys import is_foreign_entry
 from reorder.primitives.block_store import Buffer, RangeRead
 from reorder.primitives.s3_variables import add_s3_variables
 
@@ -291,7 +293,7 @@ class S3Client(FsspecClient):
                 await self._call_object("put_object", key, Body=data, IfNoneMatch="*")
         except OSError as error:
             # s3fs recognizes the refusal only with a detail that other services than S3 omit.
-            if getattr(error.__cause__, "response", {}).get("Error", {}).get("Code") == "PreconditionFailed":
+            if _get_error_code(error) == "PreconditionFailed":
                 raise FileExistsError(self.get_url(key)) from error
             raise
 
@@ -329,7 +331,9 @@ class S3Client(FsspecClient):
 
     async def delete_versions(self, versions: Mapping[str, str]) -> None:
         try:
-            await self._delete_batches({key: {"ETag": f'"{version}"'} for key, version in versions.items()})
+            await self._delete_batches(
+                {key: {"ETag": f'"{version}"'} if version else {} for key, version in versions.items()}
+            )
         except OSError as error:
             if error.errno not in (errno.ENOSYS, errno.EINVAL):
                 raise
@@ -395,6 +399,16 @@ class S3Client(FsspecClient):
     async def list_names(self, prefix: str) -> list[str]:
         """s3fs would follow an empty listing with one of the parent."""
         return [name.rstrip("/") for name in await self._list_entries(prefix, Delimiter="/") if name]
+
+    async def read_node_contents(self, prefix: str) -> NodeContents:
+        """A directory bucket also lists the prefixes of incomplete uploads, if it is given a delimiter."""
+        contents = await super().read_node_contents(prefix)
+        if any(contents.documents.values()) or not contents.has_entries:
+            return contents
+        async for page in self._iterate_pages(prefix):
+            if any(name and not is_foreign_entry(name) for name in page):
+                return contents
+        return contents._replace(names=[])
 
     async def _list_entries(self, prefix: str, **options: Any) -> dict[str, Any]:
         pages = self._iterate_pages(prefix, **options)
@@ -528,14 +542,31 @@ class S3Client(FsspecClient):
         return True
 
     async def complete_upload(self, key: str, upload: Upload) -> None:
-        parts = [{"PartNumber": number, "ETag": tag} for number, tag in enumerate(upload.part_tags, 1)]
-        try:
+        async def send_completion(tags: Sequence[str]) -> None:
+            parts = [{"PartNumber": number, "ETag": tag} for number, tag in enumerate(tags, 1)]
             await self._call_object(
                 "complete_multipart_upload", key, UploadId=upload.id, MultipartUpload={"Parts": parts}
             )
+
+        try:
+            try:
+                await send_completion(upload.part_tags)
+            except OSError as error:
+                if _get_error_code(error) != "InvalidPart":
+                    raise
+                await send_completion(await self._read_part_tags(key, upload))
         except OSError:
-            if not await self.is_upload_completed(key, upload):
-                raise
+            with suppress(FileNotFoundError):
+                if await self.is_upload_completed(key, upload):
+                    return
+            raise
+
+    async def _read_part_tags(self, key: str, upload: Upload) -> list[str]:
+        """A request that follows its own retry stores the same bytes, with another ETag if encrypted."""
+        parts = (await self._call_object("list_parts", key, UploadId=upload.id)).get("Parts", ())
+        if len(parts) != len(upload.part_tags):
+            raise FileNotFoundError(f"the upload to {self.get_url(key)} lacks parts")
+        return [part["ETag"] for part in parts]
 
     async def is_upload_completed(self, key: str, upload: Upload) -> bool:
         metadata = (await self._call_object("head_object", key))["Metadata"]
@@ -547,6 +578,11 @@ class S3Client(FsspecClient):
         # Without the permission to abort, only a lifecycle rule of the bucket can free the parts.
         with suppress(FileNotFoundError, PermissionError):
             await self._call_object("abort_multipart_upload", key, UploadId=upload.id)
+
+
+def _get_error_code(error: OSError) -> str | None:
+    code: str | None = getattr(error.__cause__, "response", {}).get("Error", {}).get("Code")
+    return code
 
 
 def _describe_objects(entries: Mapping[str, Any]) -> dict[str, ObjectInfo]:

@@ -53,4 +53,5 @@ class IcechunkStagingArea(ClientStagingArea):
     ) -> None:
         self._fork.merge(*[pickle.loads(base64.b64decode(text)) for text in task_results])
         validate()
+        self._check_replaced()
         self._session.merge(self._fork)

@@ -3,7 +3,8 @@
 1. The writer creates the lock, validates its update, and confirms that all of it is staged.
 2. It creates the decision, which holds the plan. A client that has waited too long creates an abort instead.
    Both are conditional writes, so exactly one succeeds, and a timeout costs only a retry.
-3. The plan is applied. The staged update stays complete until the last step has been confirmed.
+3. The plan is applied. The staged update stays complete until the last step has been confirmed. Uploads can
+   expire, so they come first and only create objects. If one is gone, they are undone and the plan aborts.
 4. The decision is marked as applied and the staged objects are removed. Then the lock is released.
 
 A client that resumes after step 4 changes nothing: the source of each copy is gone, and an upload completes
@@ -33,6 +34,7 @@ from reorder.files.zarr_keys import STAGING_ROOT, get_publication_rank, is_metad
 LOCK_KEY = f"{STAGING_ROOT}/plan.json"
 LOCK_FORMAT = 2
 MAX_SERVER_COPY_BYTES = 5 << 30
+ANY_VERSION = ""
 PLACEHOLDER = b"reorder is replacing this node; open the root of the store with reorder to complete that"
 
 _CLAIM_DIRECTORY = f"{STAGING_ROOT}/claims"
@@ -48,7 +50,7 @@ class Plan(Struct):
     invalidated: list[str] = field(default_factory=list)
     """Metadata that is unreadable from the first step until it is copied, because its array is replaced."""
     removed: dict[str, str] = field(default_factory=dict)
-    """The version of each object that is removed."""
+    """The version of each object that is removed. ANY_VERSION for a key that no listing has shown."""
     copied: list[str] = field(default_factory=list)
     uploads: dict[str, Upload] = field(default_factory=dict)
     large_keys: list[str] = field(default_factory=list)
@@ -59,6 +61,13 @@ class Plan(Struct):
     """Those in copied that create an empty group above a new array, and so need not follow that array."""
     overwritten: dict[str, str | None] = field(default_factory=dict)
     """For each key in copied and uploads, its version at the commit. None if it was absent."""
+
+    def select_revocable_keys(self) -> set[str]:
+        """Return the keys of the first step: new objects that can be recognized, and so deleted again."""
+        keys = set(self.uploads)
+        if not (self.invalidated or self.removed):
+            keys.update(key for key in self.digests if not is_metadata_key(key) or key in self.parents)
+        return {key for key in keys if self.overwritten.get(key, ANY_VERSION) is None}
 
 
 def compute_digest(data: bytes) -> str:
@@ -145,7 +154,7 @@ async def settle_publication(
         return False
     run = _PlanRun(client, lock, plan, runner_name)
     if plan.state == "committed":
-        await run.apply_plan(is_recovery=not final_keys)
+        plan = await run.apply_plan(is_recovery=not final_keys)
     if plan.state == "aborted" or not final_keys:
         await run.release_lock()
     else:
@@ -162,8 +171,18 @@ async def read_plan(client: StoreClient, lock: Lock) -> Plan | None:
     return None if data is None else json.decode(data, type=Plan)
 
 
-class _AlreadyAppliedError(Exception):
-    """Another client has applied the whole plan."""
+class _AlreadySettledError(Exception):
+    """Another client has applied the whole plan, or has revoked it."""
+
+    def __init__(self, is_revoked: bool) -> None:
+        self.is_revoked = is_revoked
+
+
+class _LostStagingError(Exception):
+    """The upload or the staged object of a key no longer exists."""
+
+    def __init__(self, key: str) -> None:
+        self.key = key
 
 
 class _PlanRun:
@@ -199,77 +218,156 @@ class _PlanRun:
             )
         await run_all(*requests)
 
-    async def _announce_changes(self) -> None:
-        client, plan = self._client, self._plan
-        announcement = Announcement(
-            [] if client.has_unique_versions else list(plan.removed),
-            plan.large_keys if client.has_server_copies else plan.copied,
-        )
+    async def _announce_changes(self, deleted: list[str], copied: list[str]) -> None:
+        client = self._client
+        announcement = Announcement([] if client.has_unique_versions else deleted, copied)
         if announcement.deleted or announcement.copied:
             self._announcement_keys = [await announce_changes(client, self._runner_name, announcement)]
         if announcement.copied:
             await self._check_committed()
 
-    async def apply_plan(self, is_recovery: bool) -> None:
+    async def apply_plan(self, is_recovery: bool) -> Plan:
+        """Return the plan, or an aborted one if it was revoked."""
         if self._plan.uploads and not self._client.has_uploads:
             raise OSError(
                 f"an update of {self._client.get_url()} through s3fs is unfinished, and this store cannot "
                 "complete its uploads; open it once by its s3:// URL"
             )
         try:
-            await self._run_steps(is_recovery)
+            try:
+                await self._run_steps(is_recovery)
+                return self._plan
+            except _LostStagingError as error:
+                await self._revoke_plan(error.key)
+                return Plan("aborted")
+        except _AlreadySettledError as error:
+            return Plan("aborted") if error.is_revoked else self._plan
         except BaseException:
             # This run sends no further request.
             with suppress(Exception):
                 await self._client.delete_objects(self._announcement_keys)
             raise
 
+    async def _is_published(self, key: str) -> bool:
+        """Return whether key has its new contents."""
+        client, plan, staged_key = self._client, self._plan, join_key(self._lock.staged_prefix, key)
+        with suppress(FileNotFoundError):
+            if key in plan.uploads:
+                return await client.is_upload_completed(key, plan.uploads[key])
+            if key in plan.digests:
+                return await self._has_planned_contents(key)
+            # On S3 a copy normally has the ETag of its source, which saves two downloads.
+            if client.has_uploads and await client.read_version(key) == await client.read_version(staged_key):
+                return True
+            data = await client.read_object(key)
+            return data is not None and data == await client.read_object(staged_key)
+        return False
+
     async def _check_destination(self, key: str) -> None:
         """Raise unless key is as it was at the commit, or as a step of the plan has left it."""
         client, plan = self._client, self._plan
         if (await read_versions(client, [key])).get(key) == plan.overwritten[key]:
             return
-        with suppress(FileNotFoundError):
-            if key in plan.uploads and await client.is_upload_completed(key, plan.uploads[key]):
-                return
-        data = None if key in plan.uploads else await client.read_object(key)
-        if data is not None and (
-            data == PLACEHOLDER
-            or compute_digest(data) == plan.digests.get(key)
-            or data == await client.read_object(join_key(self._lock.staged_prefix, key))
-        ):
+        # Another client may replace the placeholder between these two reads, but never the reverse.
+        if key in plan.invalidated and await client.read_object(key) == PLACEHOLDER:
             return
-        await self._check_committed()
-        raise OSError(
-            f"an interrupted update of {client.get_url()} cannot be completed, because another program has "
-            f"changed {key} since. The store may hold a part of that update. To use it as it is, remove "
-            f"everything below {client.get_url(STAGING_ROOT)}"
+        if not await self._is_published(key):
+            await self._check_committed()
+            raise self._make_blocked_error(f"another program has changed {key} since")
+
+    def _make_blocked_error(self, cause: str) -> OSError:
+        return OSError(
+            f"an interrupted update of {self._client.get_url()} cannot be completed, because {cause}. The "
+            "store may hold a part of that update. To use it as it is, or to write it again, remove "
+            f"everything below {self._client.get_url(STAGING_ROOT)}"
         )
+
+    async def _check_staged(self, keys: Collection[str]) -> None:
+        """Raise _LostStagingError unless each of keys can be published, or has been."""
+        client, plan, prefix = self._client, self._plan, self._lock.staged_prefix
+        uploads = {key: plan.uploads[key] for key in keys if key in plan.uploads}
+        listed_keys = await client.list_objects(prefix)
+
+        async def is_staged(key: str) -> bool:
+            if key in uploads:
+                return await client.confirm_uploads({key: uploads[key]})
+            return bool(await read_versions(client, [join_key(prefix, key)]))
+
+        async def check_key(key: str) -> None:
+            for delay in (0.0, *_RETRY_SECONDS):
+                await asyncio.sleep(delay)
+                if await self._is_published(key) or await is_staged(key):
+                    return
+                await self._check_committed()
+            raise _LostStagingError(key)
+
+        confirmed_keys = uploads if await client.confirm_uploads(uploads) else {}
+        await run_concurrently(check_key, set(keys).difference(listed_keys, confirmed_keys))
 
     async def _run_steps(self, is_recovery: bool) -> None:
         client, plan = self._client, self._plan
-        with suppress(_AlreadyAppliedError):
-            if is_recovery:
-                await run_concurrently(self._check_destination, plan.overwritten)
-            await self._announce_changes()
-            for keys in _group_by_rank(plan.invalidated, reverse=True):
-                await run_concurrently(self._invalidate_key, keys, MAX_CONCURRENT_COPIES)
-            if plan.invalidated:
-                await client.delete_objects([self._lock.placeholder_key])
-            for keys in _group_by_rank(list(filter(is_metadata_key, plan.removed)), reverse=True):
-                await self._remove_keys(keys)
-            await self._remove_keys([key for key in plan.removed if not is_metadata_key(key)])
-            for keys in _group_by_rank([*plan.copied, *plan.uploads], unordered=plan.parents):
-                uploads = {key: plan.uploads[key] for key in keys if key in plan.uploads}
-                copied = [key for key in keys if key not in uploads]
-                await run_all(
-                    client.complete_uploads(uploads, self._publish_key),
-                    run_concurrently(self._publish_key, copied, MAX_CONCURRENT_COPIES),
-                )
-            await run_all(
-                client.write_object(self._lock.decision_key, json.encode(Plan("applied"))),
-                self._remove_verifiable_objects(),
-            )
+        first_keys = plan.select_revocable_keys()
+        later_keys = [key for key in (*plan.copied, *plan.uploads) if key not in first_keys]
+        if is_recovery:
+            await run_concurrently(self._check_destination, plan.overwritten)
+            await self._check_staged(later_keys)
+        await self._announce_changes(
+            list(plan.removed), plan.large_keys if client.has_server_copies else plan.copied
+        )
+        await self._publish_keys(first_keys)
+        for keys in _group_by_rank(plan.invalidated, reverse=True):
+            await run_concurrently(self._invalidate_key, keys, MAX_CONCURRENT_COPIES)
+        if plan.invalidated:
+            await client.delete_objects([self._lock.placeholder_key])
+        for keys in _group_by_rank(list(filter(is_metadata_key, plan.removed)), reverse=True):
+            await self._remove_keys(keys)
+        await self._remove_keys([key for key in plan.removed if not is_metadata_key(key)])
+        for keys in _group_by_rank(later_keys, unordered=plan.parents):
+            await self._publish_keys(keys)
+        await run_all(
+            client.write_object(self._lock.decision_key, json.encode(Plan("applied"))),
+            self._remove_verifiable_objects(),
+        )
+
+    async def _publish_keys(self, keys: Collection[str]) -> None:
+        uploads = {key: self._plan.uploads[key] for key in keys if key in self._plan.uploads}
+        await run_all(
+            self._client.complete_uploads(uploads, self._publish_key),
+            run_concurrently(
+                self._publish_key, [key for key in keys if key not in uploads], MAX_CONCURRENT_COPIES
+            ),
+        )
+
+    async def _revoke_plan(self, lost_key: str) -> None:
+        """Undo the first step and abort the plan, or raise if a later step has begun. Can be repeated."""
+        client, lock, plan = self._client, self._lock, self._plan
+        first_keys = plan.select_revocable_keys()
+        # Plans of early releases lack overwritten, and can then never be shown to be untouched.
+        old_versions = {key: plan.overwritten.get(key, ANY_VERSION) for key in (*plan.copied, *plan.uploads)}
+        old_versions |= {key: version for key, version in plan.removed.items() if version != ANY_VERSION}
+
+        async def check_untouched() -> None:
+            versions = await read_versions(client, keys := old_versions.keys() - first_keys)
+            await self._check_committed()
+            if any(versions.get(key) != old_versions[key] for key in keys):
+                raise self._make_blocked_error(f"the staged form of {lost_key} has expired or was removed")
+
+        created_versions: dict[str, str] = {}
+
+        async def record_creation(key: str) -> None:
+            if (version := await read_versions(client, [key])) and await self._is_published(key):
+                created_versions.update(version)
+
+        await check_untouched()
+        await self._announce_changes(list(first_keys), [])
+        # From here on, no other client can advance the plan.
+        staged_keys = [join_key(lock.staged_prefix, key) for key in plan.copied]
+        await client.delete_objects([lock.placeholder_key, *staged_keys])
+        await run_concurrently(lambda key: client.abort_upload(key, plan.uploads[key]), plan.uploads)
+        await run_concurrently(record_creation, first_keys, MAX_CONCURRENT_COPIES)
+        await check_untouched()
+        await client.delete_versions(created_versions)
+        await client.write_object(lock.decision_key, json.encode(Plan("aborted")))
 
     async def _remove_verifiable_objects(self) -> None:
         """If every copy has a digest, a client that repeats the plan needs no staged object any more."""
@@ -285,7 +383,7 @@ class _PlanRun:
     async def _check_committed(self) -> None:
         plan = await read_plan(self._client, self._lock)
         if plan is None or plan.state != "committed":
-            raise _AlreadyAppliedError
+            raise _AlreadySettledError(is_revoked=plan is not None and plan.state == "aborted")
 
     async def _invalidate_key(self, key: str) -> None:
         # The placeholder is absent once any client has finished this step.
@@ -298,27 +396,24 @@ class _PlanRun:
             batch = keys[start : start + _DELETE_BATCH_SIZE]
             await self._client.delete_versions({key: self._plan.removed[key] for key in batch})
 
-    async def _publish_key(self, key: str, retry_delays: tuple[float, ...] = _RETRY_SECONDS) -> None:
+    async def _publish_key(self, key: str) -> None:
         client = self._client
-        try:
-            if key in self._plan.uploads:
-                await client.complete_upload(key, self._plan.uploads[key])
-            else:
-                await client.copy_object(join_key(self._lock.staged_prefix, key), key)
-        except OSError as error:
-            await self._check_committed()
-            if not isinstance(error, FileNotFoundError):
-                raise
+        # An upload that another client is completing may be gone before its object appears.
+        for delay in (*_RETRY_SECONDS, 0.0):
+            try:
+                if key in self._plan.uploads:
+                    await client.complete_upload(key, self._plan.uploads[key])
+                else:
+                    await client.copy_object(join_key(self._lock.staged_prefix, key), key)
+                return
+            except OSError as error:
+                await self._check_committed()
+                if not isinstance(error, FileNotFoundError):
+                    raise
             if await self._has_planned_contents(key):
                 return
-            if not retry_delays:
-                raise OSError(
-                    f"the staged form of {client.get_url(key)} was removed by another program during its "
-                    f"publication; remove {client.get_url(LOCK_KEY)} and write the store again"
-                ) from error
-            # An upload that another client is completing may be gone before its object appears.
-            await asyncio.sleep(retry_delays[0])
-            await self._publish_key(key, retry_delays[1:])
+            await asyncio.sleep(delay)
+        raise _LostStagingError(key)
 
 
 def _group_by_rank(

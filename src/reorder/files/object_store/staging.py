@@ -15,8 +15,8 @@ from zarr.core.buffer import Buffer
 from zarr.storage import StorePath, WrapperStore
 
 from reorder.driver.frontend.session import get_session
-from reorder.errors import ClusterError
-from reorder.files.chunk_files import FileWriter, make_conflict_error
+from reorder.errors import ClusterError, WriteConflictError
+from reorder.files.chunk_files import FileWriter, add_commit_note, check_versions, make_conflict_error
 from reorder.files.locations import join_key
 from reorder.files.object_store import late_changes, publication
 from reorder.files.object_store.event_loop import (
@@ -60,8 +60,8 @@ _checked_services: deque[Hashable] = deque(maxlen=16)
 """The service keys of the last stores that were found to check conditional writes."""
 
 
-class OutrankedUploadError(FileExistsError):
-    """A key has changed since its upload began, so S3 may ignore that upload. publish may be called again."""
+class OutrankedUploadError(WriteConflictError):
+    """A key was created after its upload began, so S3 may ignore that upload. publish may be called again."""
 
 
 class _StagingStore(WrapperStore[Any]):
@@ -92,7 +92,10 @@ class ObjectStagingArea:
         self._marker_key = f"{self._prefix}/{_MARKER_NAME}"
         self._lock = Lock(owner_name, f"{self._prefix}/staged", LOCK_FORMAT)
         self._client_keys: Collection[str] = ()
-        self._initial_versions: dict[str, str] | None = None
+        self._initial_versions: dict[str, str] = {}
+        """Of the objects below the replaced prefixes."""
+        self.replaced_chunk_keys: Collection[str] = ()
+        """If may_hide_old_objects, set before publish: the keys of all chunks of the replacing arrays."""
         self._parent_keys: list[str] = []
         self._is_applied = False
         self._retry_counts = count()
@@ -114,26 +117,28 @@ class ObjectStagingArea:
     def get_path(self, key: str) -> str:
         return self._client.get_url(key)
 
+    @property
+    def may_hide_old_objects(self) -> bool:
+        return bool(self._initial_versions) and not self._client.has_exact_listings
+
+    async def record_versions(self, prefix: str) -> None:
+        listing = self._initial_listings.get(prefix)
+        if listing is not None and (objects := await asyncio.to_thread(listing.wait_for_objects)) is not None:
+            keys = [join_key(prefix, name) for name in NODE_METADATA_NAMES]
+            metadata_keys = [key for key in keys if self.initial_values[key] is not None]
+            versions = self._get_listed_versions(prefix, objects, metadata_keys)
+        else:
+            versions = await self._list_replaced([prefix])
+        self._initial_versions = versions | self._initial_versions
+
     def create_writer(self, prefix: str) -> FileWriter:
-        if self._client.stages_uploads:
-            return UploadWriter(self._client, f"{self._prefix}/{_MANIFEST_DIRECTORY}", prefix)
+        if self._client.stages_uploads and not self._initial_versions:
+            manifest_prefix = f"{self._prefix}/{_MANIFEST_DIRECTORY}"
+            return UploadWriter(self._client, manifest_prefix, self.staged.path, prefix)
         return CopyWriter(self._client, self.staged.path, prefix)
 
     def prepare_tasks(self, replaced: Collection[str], staged_keys: Collection[str]) -> None:
         self._client_keys = staged_keys
-        if self._client.stages_uploads and not self.is_empty:
-            # With versioning, an object that is written after an upload has begun outranks that upload.
-            self._initial_versions = self._list_initial_versions(replaced)
-
-    def _list_initial_versions(self, replaced: Collection[str]) -> dict[str, str]:
-        versions, remaining_prefixes = {}, set(replaced)
-        for prefix in self._initial_listings.keys() & replaced:
-            if (objects := self._initial_listings[prefix].wait_for_objects()) is not None:
-                keys = [join_key(prefix, name) for name in NODE_METADATA_NAMES]
-                metadata_keys = [key for key in keys if self.initial_values[key] is not None]
-                versions.update(self._get_listed_versions(prefix, objects, metadata_keys))
-                remaining_prefixes.remove(prefix)
-        return versions | wait_for(self._list_replaced(remaining_prefixes))
 
     def begin(self, array_path: str | None) -> None:
         """See zarr_transaction.begin_transaction for array_path."""
@@ -142,7 +147,7 @@ class ObjectStagingArea:
         self._parent_keys = ["/".join([*parts[:length], "zarr.json"]) for length in range(len(parts))]
         # The first is among the contents of the root.
         parent_keys = self._parent_keys[1:]
-        if array_path is not None and client.stages_uploads:
+        if array_path is not None:
             self._initial_listings[array_path] = PrefetchedListing(client, array_path)
         _, objects, locks, publishing_clients, nodes, parent_documents = wait_for_all(
             self._check_service(),
@@ -275,10 +280,10 @@ class ObjectStagingArea:
                 with suppress(Exception):
                     self._remove_attempt(self._prefix)
                 return True
-            error.add_note(
-                f"The update of {client.get_url()} may have committed. If so, it is completed by the next "
-                "reorder program that opens the store. Check the store before you repeat the write."
-            )
+            add_commit_note(error, client.get_url())
+            raise
+        except BaseException as error:
+            add_commit_note(error, client.get_url())
             raise
         return self._is_applied
 
@@ -322,8 +327,11 @@ class ObjectStagingArea:
         expected_keys = {*self._client_keys, *(key for report in reports for key in report.copied)}
         if marker is None or _MARKER_NAME not in objects or expected_keys - sizes.keys():
             raise self._make_staging_error()
-        if self._initial_versions not in (None, old_versions):
-            raise make_conflict_error(client.get_url())
+        # A listing may omit an object that still exists.
+        old_versions |= wait_for(
+            publication.read_versions(client, self._initial_versions.keys() - old_versions)
+        )
+        check_versions(self._initial_versions, old_versions, client.get_url)
         removals = {key for key, size in sizes.items() if size == 0}
         removals.update(key for report in reports for key in report.removed)
         written = (sizes.keys() - removals) | uploads.keys()
@@ -332,15 +340,15 @@ class ObjectStagingArea:
             key for key in removals | written if not any(is_at_or_below(key, prefix) for prefix in replaced)
         ]
         versions = old_versions | wait_for(publication.read_versions(client, unlisted_keys))
-        for key, version in (item for report in reports for item in report.old_versions.items()):
-            if versions.get(key) != version:
-                publication.settle_for_owner(client, self._lock)
-                raise OutrankedUploadError(*make_conflict_error(client.get_url(key)).args)
+        if created_keys := uploads.keys() & versions:
+            publication.settle_for_owner(client, self._lock)
+            raise OutrankedUploadError(*make_conflict_error(client.get_url(min(created_keys))).args)
+        removable_versions = dict.fromkeys(self.replaced_chunk_keys, publication.ANY_VERSION) | versions
         copied, digests = list(written - uploads.keys()), self._staging_store.digests
         staged_keys = {key: join_key(self.staged.path, key) for key in copied}
         return objects, Plan(
             invalidated=[key for key in old_versions if is_metadata_key(key) and key in written],
-            removed={key: version for key, version in versions.items() if key not in written},
+            removed={key: version for key, version in removable_versions.items() if key not in written},
             overwritten={key: versions.get(key) for key in written},
             copied=copied,
             digests={key: digests[name] for key, name in staged_keys.items() if name in digests},

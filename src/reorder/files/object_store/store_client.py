@@ -96,6 +96,11 @@ class StoreClient:
         """Whether tasks stage chunks as multipart uploads, instead of objects that the plan copies."""
         return self.has_uploads
 
+    @property
+    def has_exact_listings(self) -> bool:
+        """Some services with the interface of S3 omit objects for a while after a deletion."""
+        return not self.get_url().startswith("s3://")
+
     def get_url(self, key: str = "") -> str:
         return join_key(f"{type(self.store).__name__.lower()}://{self._get_root()}", key)
 
@@ -173,11 +178,14 @@ class StoreClient:
         return ""
 
     async def delete_versions(self, versions: Mapping[str, str]) -> None:
-        """Delete each object that still has its version. Here the check is a separate request."""
+        """Delete each object that still has its version, or whose version is given as empty.
+
+        Here the check is a separate request.
+        """
 
         async def delete_version(key: str) -> None:
             with suppress(FileNotFoundError):
-                if await self.read_version(key) == versions[key]:
+                if not versions[key] or await self.read_version(key) == versions[key]:
                     await self.store.delete(key)
 
         await run_concurrently(delete_version, versions)

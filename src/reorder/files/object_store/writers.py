@@ -4,6 +4,7 @@ import secrets
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
+from itertools import chain
 from typing import Any, NamedTuple
 
 from msgspec import Struct, field, json
@@ -31,8 +32,6 @@ class WriteReport(Struct):
     removed: list[str] = field(default_factory=list)
     uploads: dict[str, Upload] = field(default_factory=dict)
     manifest_keys: list[str] = field(default_factory=list)
-    old_versions: dict[str, str | None] = field(default_factory=dict)
-    """With reads_versions, that of each key in uploads before its upload began. None if it was absent."""
 
 
 class _RequestWindow:
@@ -112,26 +111,31 @@ class UploadWriter(NamedTuple):
     """See chunk_files.FileWriter. It uploads to the final keys, and the plan completes the uploads.
 
     The ids of the uploads are recorded below manifest_prefix, so that those of a failed task can be aborted.
+    An upload can expire while its plan is interrupted, so it never replaces an object. A file whose key
+    exists is written below staged_prefix instead, as by CopyWriter.
     """
 
     client: StoreClient
     manifest_prefix: str
+    staged_prefix: str
     prefix: str
-    reads_versions: bool = False
-    """For an update of an array. S3 may ignore an upload whose key was written after the upload began."""
+    has_old_files: bool = False
 
     def write_files(self, writes: Iterable[FileWrite]) -> None:
         client, report = self.client, WriteReport()
-        beginnings: dict[str, Future[Upload]] = {}
+        beginnings: dict[str, Future[Upload | None]] = {}
         part_tags: dict[str, list[str]] = {}
 
-        def begin_upload(key: str) -> Upload:
-            if self.reads_versions:
-                report.old_versions[key] = wait_for(read_versions(client, [key])).get(key)
+        def begin_upload(key: str) -> Upload | None:
+            if self.has_old_files and wait_for(read_versions(client, [key])):
+                return None
             return wait_for(client.begin_upload(key))
 
-        def send_part(key: str, index: int, views: list[memoryview]) -> None:
-            part_tags[key][index] = client.upload_part(key, beginnings[key].result(), index + 1, views)
+        def send_part(key: str, index: int, parts: list[list[memoryview]]) -> None:
+            if (upload := beginnings[key].result()) is not None:
+                part_tags[key][index] = client.upload_part(key, upload, index + 1, parts[index])
+            elif index == len(parts) - 1:
+                client.upload_object(join_key(self.staged_prefix, key), list(chain.from_iterable(parts)))
 
         with ThreadPoolExecutor(2 * MAX_CONCURRENT_REQUESTS, "reorder-requests") as pool:
             window = _RequestWindow(pool)
@@ -141,16 +145,23 @@ class UploadWriter(NamedTuple):
                     parts = _split_parts(_view_buffers(buffers))
                     part_tags[key] = [""] * len(parts)
                     for index, views in enumerate(parts):
-                        window.submit_request(partial(send_part, key, index, views), views)
+                        window.submit_request(partial(send_part, key, index, parts), views)
             finally:
                 self._write_manifest(beginnings, report)
             window.wait_for_requests()
         for key, tags in part_tags.items():
-            report.uploads[key] = beginnings[key].result()._replace(part_tags=tuple(tags))
+            if (upload := beginnings[key].result()) is None:
+                report.copied.append(key)
+            else:
+                report.uploads[key] = upload._replace(part_tags=tuple(tags))
         send_result(json.encode(report).decode())
 
-    def _write_manifest(self, beginnings: dict[str, Future[Upload]], report: WriteReport) -> None:
-        if uploads := {key: future.result() for key, future in beginnings.items() if not future.exception()}:
+    def _write_manifest(self, beginnings: dict[str, Future[Upload | None]], report: WriteReport) -> None:
+        if uploads := {
+            key: upload
+            for key, future in beginnings.items()
+            if not future.exception() and (upload := future.result()) is not None
+        }:
             report.manifest_keys.append(manifest_key := f"{self.manifest_prefix}/{secrets.token_hex(12)}")
             wait_for(self.client.write_object(manifest_key, json.encode(uploads)))
 

@@ -11,7 +11,7 @@ from contextlib import suppress
 
 _AT_FDCWD = -100
 _RENAME_EXCHANGE = 2
-_HEARTBEAT_RENAME_COUNT = 256
+HEARTBEAT_RENAME_COUNT = 256
 
 
 def exchange_paths(first: str, second: str) -> None:
@@ -45,7 +45,7 @@ def apply_renames(directory: str, renames: list[tuple[str | None, str]]) -> None
     Every call names a path below directory, so renaming directory stops this function.
     """
     for index, (source, destination) in enumerate(renames):
-        if index % _HEARTBEAT_RENAME_COUNT == 0:
+        if index % HEARTBEAT_RENAME_COUNT == 0:
             os.utime(directory)
         if source is not None and not (os.path.isdir(source) and os.path.lexists(destination)):
             rename_path(source, destination)

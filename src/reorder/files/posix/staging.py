@@ -25,8 +25,8 @@ from reorder.driver.entry import EntryState
 from reorder.driver.frontend.session import get_session, is_session_deferred
 from reorder.durability import sync_ancestors, sync_path
 from reorder.errors import ClusterError
-from reorder.files.chunk_files import FileWrite, make_conflict_error
-from reorder.files.owners import STAGING_IDLE_TIMEOUT, make_owner_name
+from reorder.files.chunk_files import FileWrite, add_commit_note, make_conflict_error
+from reorder.files.owners import STAGING_IDLE_TIMEOUT, has_owner_ended, is_owner_name, make_owner_name
 from reorder.files.posix.descriptors import reopen_temporary_files
 from reorder.files.posix.filesystem import (
     copy_inner_permissions,
@@ -40,7 +40,6 @@ from reorder.files.posix.publication import (
     LOCK_SUFFIX,
     Rename,
     acquire_lock,
-    is_abandoned,
     is_locked,
     join_publication,
     publish_renames,
@@ -107,6 +106,7 @@ class Attempt:
         self._lock_path = prefix + LOCK_SUFFIX
         self._directory = os.path.join(self._staging_directory, self._owner_name)
         self._target_identity = _get_identity(target)
+        self.is_published = False
 
     @property
     def staged_path(self) -> str:
@@ -138,6 +138,19 @@ class Attempt:
             os.chmod(self._directory, stat.S_IMODE(os.stat(self._directory).st_mode) & ~0o077)
         os.mkdir(self.temporary_directory)
 
+    def renew_lock(self) -> None:
+        """Show progress to the programs that wait for this attempt."""
+        os.utime(self._directory)
+
+    def remove_idle_attempts(self, directories: Iterable[str]) -> None:
+        """The mtime of this attempt's new directory tells the present time of the file server."""
+        present_time = os.stat(self._directory).st_mtime
+        for directory in directories:
+            with suppress(OSError):
+                paths = [Path(directory), *Path(directory).glob("*"), *Path(directory).glob("*/*")]
+                if present_time - max(os.lstat(path).st_mtime for path in paths) > STAGING_IDLE_TIMEOUT:
+                    _remove_staging_directory(directory)
+
     def publish(
         self,
         replaced: Collection[str] = ("",),
@@ -152,6 +165,7 @@ class Attempt:
         """
         if steps := self._lock_and_plan(replaced, validate, node_paths):
             publish_renames(self._directory, steps)
+            self.is_published = True
         if self._target_identity is None:
             sync_ancestors(self.target)
 
@@ -194,7 +208,7 @@ class Attempt:
         index = lock_paths.index(self._lock_path)
         locked_directory = os.path.join(self._lock_path, self._owner_name)
         while True:
-            os.utime(self._directory)
+            self.renew_lock()
             acquire_lock(self._staging_directory, self._lock_path)
             _revalidate_locks(lock_paths)
             if (outer_path := next(filter(is_locked, lock_paths[:index]), None)) is None:
@@ -203,7 +217,8 @@ class Attempt:
             wait_for_lock(outer_path)
         self._directory = locked_directory
         prefixes = [prefix for path in node_paths for prefix in _get_prefixes(f"{self.target}/{path}")]
-        _wait_for_locks([*lock_paths[index + 1 :], *(prefix + LOCK_SUFFIX for prefix in prefixes)])
+        inner_paths = [*lock_paths[index + 1 :], *(prefix + LOCK_SUFFIX for prefix in prefixes)]
+        _wait_for_locks(inner_paths, locked_directory)
 
     def _plan_renames(self, path: str, replaced: Collection[str]) -> Iterator[Rename]:
         source, destination = (
@@ -218,8 +233,8 @@ class Attempt:
             elif os.path.lexists(destination):
                 yield None, destination
         elif os.path.isdir(destination):
-            os.utime(self._directory)
-            names = set(os.listdir(source))
+            self.renew_lock()
+            names = set(list_staged_names(source))
             if path in replaced:
                 replaced = names | {name for name in os.listdir(destination) if not is_foreign_entry(name)}
             names.update(os.path.basename(item) for item in replaced if os.path.dirname(item) == path)
@@ -250,11 +265,12 @@ class Attempt:
                 raise PermissionError(errno.EACCES, "the directory cannot be renamed", destination)
 
     def close(self) -> None:
-        """Complete a publication that was interrupted, and remove the staging directory."""
-        with suppress(FileNotFoundError):
+        """Free the lock and remove the staging directory. After an error, a later write does that."""
+        with suppress(OSError):
             release_lock(os.path.join(self._lock_path, self._owner_name))
         if self._staging_directory not in _retained_directories:
-            _remove_staging_directory(self._staging_directory)
+            with suppress(OSError):
+                _remove_staging_directory(self._staging_directory)
 
     def retain_until_commit(self) -> None:
         """Keep the staging directory while a node loss can replay the launch that wrote to it."""
@@ -285,7 +301,7 @@ def publish_files(attempts: Collection[Attempt]) -> None:
     try:
         steps = leader._lock_and_plan(("",), None, ())
         for attempt in followers:
-            os.utime(leader._directory)
+            leader.renew_lock()
             for source, destination in attempt._lock_and_plan(("",), None, ()):
                 link = join_publication(leader._directory, attempt._directory)
                 steps.append((source and os.path.join(link, os.path.basename(source)), destination))
@@ -293,11 +309,19 @@ def publish_files(attempts: Collection[Attempt]) -> None:
         if steps:
             with reopen_temporary_files(attempt.target for attempt in attempts):
                 publish_renames(leader._directory, steps)
+                leader.is_published = True
     finally:
         leader.close()
     for attempt in attempts:
         if attempt._target_identity is None:
             sync_ancestors(attempt.target)
+
+
+def list_staged_names(directory: str) -> list[str]:
+    """A change by this host discards the listing that NFS has cached, even on a mount with nocto."""
+    with suppress(PermissionError):
+        os.utime(directory)
+    return os.listdir(directory)
 
 
 def _prepare_new_directory(directory: str) -> None:
@@ -355,10 +379,10 @@ def _revalidate_locks(lock_paths: Iterable[str]) -> None:
     revalidate_directories(sorted(set(map(os.path.dirname, lock_paths))))
 
 
-def _wait_for_locks(lock_paths: Collection[str]) -> None:
+def _wait_for_locks(lock_paths: Collection[str], held_directory: str | None = None) -> None:
     _revalidate_locks(lock_paths)
     for lock_path in lock_paths:
-        wait_for_lock(lock_path)
+        wait_for_lock(lock_path, held_directory)
 
 
 def wait_for_publications(*paths: str) -> None:
@@ -366,23 +390,35 @@ def wait_for_publications(*paths: str) -> None:
     _wait_for_locks(_list_lock_paths(*paths))
 
 
+def _list_staging_directories(target: str) -> list[str]:
+    """Omit those that this process retains."""
+    paths = (path for prefix in _get_prefixes(target) for path in glob.glob(glob.escape(prefix) + "*"))
+    return [path for path in paths if is_owner_name(path) and path not in _retained_directories]
+
+
 @contextmanager
 def begin_attempt(target: str) -> Iterator[Attempt]:
     """Yield a new attempt. target is unchanged unless the block calls its publish method."""
     wait_for_publications(target)
+    directories = _list_staging_directories(target)
+    for directory in filter(has_owner_ended, directories):
+        with suppress(OSError):
+            _remove_staging_directory(directory)
     for prefix in _get_prefixes(target):
-        for directory in glob.glob(glob.escape(prefix) + "*"):
-            with suppress(OSError):
-                if directory not in _retained_directories and is_abandoned(directory, STAGING_IDLE_TIMEOUT):
-                    _remove_staging_directory(directory)
         with suppress(OSError):
             os.rmdir(prefix + LOCK_SUFFIX)
     attempt = Attempt(target)
     try:
-        attempt.create_directories()
-        yield attempt
-    except KeyboardInterrupt:
-        attempt.retain_until_commit()
+        try:
+            attempt.create_directories()
+            attempt.remove_idle_attempts(directories)
+            yield attempt
+        except KeyboardInterrupt:
+            attempt.retain_until_commit()
+            raise
+        finally:
+            attempt.close()
+    except BaseException as error:
+        if attempt.is_published:
+            add_commit_note(error, target)
         raise
-    finally:
-        attempt.close()

@@ -1,0 +1,143 @@
+"""After a fault at any step of a publication on S3, the store is the old or the new one."""
+
+import pytest
+import s3fs
+from msgspec import json
+from zarr.storage import MemoryStore
+
+from reorder.files.object_store import publication, staging
+from reorder.files.object_store.event_loop import wait_for
+from tests.integration.stores.s3_requests import list_uploads, make_store_client, read_objects
+from tests.publication_faults import (
+    OLD_VALUES,
+    WRITES,
+    StepCounter,
+    check_each_step,
+    format_values,
+    read_values,
+    run_in_thread,
+    write_values,
+)
+
+pytestmark = [pytest.mark.long, pytest.mark.filterwarnings("ignore::UserWarning")]
+
+
+@pytest.fixture
+def create_target(url, options, monkeypatch):
+    monkeypatch.setattr(publication, "_RETRY_SECONDS", ())
+    monkeypatch.setattr("reorder.files.object_store.store_client._CREATE_RETRY_SECONDS", (0,))
+    write_values({"store": MemoryStore(objects := {})}, OLD_VALUES)
+
+    def create_target(index, has_old_store):
+        if has_old_store:
+            contents = {f"{url}{index}/{key}": data.to_bytes() for key, data in objects.items()}
+            s3fs.S3FileSystem(**options).pipe(contents)
+        return {"store": f"{url}{index}", "storage_options": options}
+
+    return create_target
+
+
+@pytest.fixture
+def expire_uploads(url, options, monkeypatch):
+    """moto answers the completion of an aborted upload with status 500, and S3 with NoSuchUpload."""
+    call_service, aborted_ids = s3fs.S3FileSystem._call_s3, set()
+
+    async def call_unless_aborted(file_system, method, *args, **request):
+        if request.get("UploadId") in aborted_ids:
+            raise FileNotFoundError("NoSuchUpload")
+        response = await call_service(file_system, method, *args, **request)
+        if method in ("abort_multipart_upload", "complete_multipart_upload"):
+            aborted_ids.add(request["UploadId"])
+        return response
+
+    def expire_uploads():
+        for item in list_uploads(url, options):
+            aborted_ids.add(item["UploadId"])
+            request = {"Bucket": "bucket", "Key": item["Key"], "UploadId": item["UploadId"]}
+            s3fs.S3FileSystem(**options).call_s3("abort_multipart_upload", **request)
+
+    monkeypatch.setattr(s3fs.S3FileSystem, "_call_s3", call_unless_aborted)
+    return expire_uploads
+
+
+def inject_faults(monkeypatch, fault, is_step=lambda method, request: True):
+    """A step is a request that changes something. No request of a killed writer reaches the service."""
+    counter, call_service = StepCounter(monkeypatch), s3fs.S3FileSystem._call_s3
+
+    async def call_or_fail(file_system, method, *args, **request):
+        is_change = not method.startswith(("get", "head", "list"))
+        is_fault = is_change and is_step(method, request) and counter.count_step()
+        if fault != "lost_reply" and counter.has_faulted:
+            raise ConnectionError
+        response = await call_service(file_system, method, *args, **request)
+        if is_fault:
+            raise ConnectionError
+        return response
+
+    monkeypatch.setattr(s3fs.S3FileSystem, "_call_s3", call_or_fail)
+    return counter
+
+
+@pytest.mark.parametrize(
+    ("kind", "fault"),
+    [
+        *((kind, "kill_and_expiry") for kind in WRITES),
+        ("region", "kill"),
+        ("replace", "lost_reply"),
+    ],
+)
+def test_fault_at_each_request(create_target, expire_uploads, monkeypatch, kind, fault):
+    counter = inject_faults(monkeypatch, fault)
+
+    def run_write(counter, write):
+        outcome = run_in_thread(counter, write)
+        counter.set_fault_index(None)
+        if fault == "kill_and_expiry":
+            expire_uploads()
+        return outcome
+
+    states = check_each_step(create_target, kind, counter, run_write)
+    assert len(states) > 8 and ("old" in states or fault == "lost_reply") and "new" in states
+
+
+def interrupt_append(target, monkeypatch, key):
+    """Leave a committed plan that has stopped before the request that publishes key."""
+    with monkeypatch.context() as patch:
+        path = f"{target['store'].removeprefix('s3://bucket/')}/{key}"
+        counter = inject_faults(patch, "kill", lambda method, request: request.get("Key") == path)
+        counter.set_fault_index(0)
+        values, options = WRITES["append"]
+        assert run_in_thread(counter, lambda: write_values(target, values, **options)) == (
+            {"old", "new"},
+            True,
+        )
+
+
+def test_expired_plan_of_an_earlier_release_leaves_the_old_store(
+    create_target, expire_uploads, options, monkeypatch
+):
+    """Its uploads replace objects, and follow the invalidation of the metadata."""
+    interrupt_append(target := create_target(0, True), monkeypatch, "rain/c/3")
+    client = make_store_client(target["store"], options)
+    lock = wait_for(publication.read_locks(client))[0]
+    plan = wait_for(publication.read_plan(client, lock))
+    plan.copied.remove("rain/c/2")
+    plan.uploads["rain/c/2"] = wait_for(client.begin_upload("rain/c/2"))
+    plan.invalidated.append("rain/zarr.json")
+    wait_for(client.write_object(lock.decision_key, json.encode(plan)))
+    wait_for(client.complete_upload("rain/c/3", plan.uploads["rain/c/3"]))
+    expire_uploads()
+    assert read_values(target) == format_values(OLD_VALUES)
+
+
+def test_reader_changes_nothing_if_a_staged_object_is_gone(create_target, options, monkeypatch):
+    interrupt_append(target := create_target(0, True), monkeypatch, "time/zarr.json")
+    file_system = s3fs.S3FileSystem(**options, use_listings_cache=False)
+    file_system.rm(file_system.glob(f"{target['store']}/{staging.STAGING_ROOT}/*/staged/zarr.json"))
+    objects = read_objects(target["store"], options)
+    with pytest.raises(OSError, match=r"staged form of zarr\.json has expired") as caught:
+        read_values(target)
+    assert read_objects(target["store"], options) == objects
+    file_system.rm(str(caught.value).rpartition("remove everything below ")[2], recursive=True)
+    write_values(target, OLD_VALUES, mode="w")
+    assert read_values(target) == format_values(OLD_VALUES)
