@@ -75,3 +75,19 @@ def test_value_that_is_not_finite_raises(client, value):
     matrix[3, 5] = value
     with pytest.raises(np.linalg.LinAlgError, match=f"contains {value}"):
         np.linalg.svd(matrix, full_matrices=False)
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda matrix: np.linalg.svd(matrix, compute_uv=False),
+        lambda matrix: np.linalg.norm(matrix, 2),
+        lambda matrix: np.linalg.lstsq(matrix, np.ones(len(matrix)), rcond=1e-6)[0],
+    ],
+    ids=["svd", "norm", "lstsq"],
+)
+def test_products_of_the_decomposition_may_underflow(client, function):
+    kernel = np.exp(-((np.linspace(0, 24, 120)[:, None] - np.linspace(0, 24, 50)) ** 2))
+    with np.errstate(all="raise"):
+        actual = np.asarray(function(ro.asarray(kernel, chunks=(40, 50))))
+        np.testing.assert_allclose(actual, function(kernel), rtol=1e-6, atol=1e-9)

@@ -42,6 +42,7 @@ def _decompose_gram_matrix(columns: Any) -> tuple[Any, Any]:
     return np.sqrt(np.asarray(squares)[::-1].clip(0)), vectors[:, ::-1]
 
 
+@np.errstate(under="ignore")  # As in LAPACK. The products underflow where the matrix does not.
 def decompose_by_gram_matrices(matrix: Array, dtype: np.dtype[Any]) -> tuple[Array, Array, Array]:
     """Return the reduced decomposition (u, s, vh) of matrix in dtype. This waits for the singular values."""
     work_dtype, real_dtype = np.result_type(dtype, np.float64), np.finfo(dtype).dtype
@@ -49,7 +50,7 @@ def decompose_by_gram_matrices(matrix: Array, dtype: np.dtype[Any]) -> tuple[Arr
     scale = float(abs(matrix.astype(dtype, copy=False)).max()) or 1.0
     if not np.isfinite(scale):
         raise np.linalg.LinAlgError(f"SVD did not converge, because the matrix contains {scale}")
-    remainder = np.divide(matrix, scale, dtype=work_dtype)  # No square overflows or underflows.
+    remainder = np.divide(matrix, scale, dtype=work_dtype)  # No square overflows.
     remaining_right: Any = None
     lefts: list[Any] = []
     rights: list[Any] = []
