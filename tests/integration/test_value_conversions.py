@@ -227,6 +227,16 @@ def test_masked_netcdf_operand_gives_the_result_of_numpy(client, tmp_path, funct
     assert actual.tolist() == expected.tolist()
 
 
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize("function", [np.divide, np.floor_divide, np.mod, operator.truediv, np.divide.outer])
+def test_division_by_zero_with_an_unmasked_masked_array_is_masked(client, function):
+    values, divisors = np.array([1.0, 2, 4]), np.array([1.0, 0, 2])
+    expected = function(values, np.ma.asarray(divisors))
+    assert function(ro.asarray(values), np.ma.asarray(divisors)).tolist() == expected.tolist()
+    assert function(np.ma.asarray(values), ro.asarray(divisors)).tolist() == expected.tolist()
+    assert type(function(ro.asarray(divisors), np.ma.asarray(values))) is ro.Array
+
+
 def test_masked_operand_of_a_large_array_is_refused(client, monkeypatch):
     monkeypatch.setattr(client, "max_gather_bytes", 100)
     array = ro.ones((100, 2, 3))

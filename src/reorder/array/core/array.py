@@ -18,6 +18,7 @@ from reorder.array.core.masked_operands import (
     MASK_PRESERVING_FUNCTIONS,
     call_with_gathered_operands,
     has_masked_elements,
+    masks_zero_divisor,
     needs_masked_result,
 )
 from reorder.array.core.reading import gather_expression
@@ -401,7 +402,8 @@ class Array(NDArrayOperatorsMixin):
             has_mask = has_mask or (override is _NUMPY_UFUNC_OVERRIDE and has_masked_elements(value))
         kwargs = kwargs and compute_dask_operands(kwargs)
         with self.session.get_lock():
-            if has_mask and method in ("__call__", "outer") and "out" not in kwargs:
+            is_plain_call = method in ("__call__", "outer") and "out" not in kwargs
+            if is_plain_call and (has_mask or masks_zero_divisor(ufunc, inputs)):
                 return call_with_gathered_operands(getattr(ufunc, method), Array, inputs, kwargs)
             if method != "__call__":
                 return IMPLEMENTATIONS[f"ufunc.{method}"](ufunc, *inputs, **kwargs)
