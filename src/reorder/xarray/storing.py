@@ -4,7 +4,6 @@ import importlib
 import threading
 import uuid
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any, NamedTuple
 
@@ -17,6 +16,7 @@ from reorder.array.core.array import Array
 from reorder.array.core.lowering import create_array, evaluate_array
 from reorder.files.streaming import stream_array
 from reorder.files.zarr_filters import verify_assignments
+from reorder.primitives.contexts import contextmanager
 from reorder.primitives.expressions import has_source, make_map
 from reorder.primitives.payload import pack_object
 from reorder.protocol.version import encode_dtype

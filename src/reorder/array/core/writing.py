@@ -1,7 +1,6 @@
 """Replaces the value of an array, and thereby part of the register that it is a view of."""
 
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
 from contextvars import ContextVar
 from itertools import chain
 from math import prod
@@ -35,6 +34,7 @@ from reorder.array.core.views import (
     reshape_expression,
 )
 from reorder.driver.launch import Launch
+from reorder.primitives.contexts import contextmanager
 from reorder.primitives.expressions import (
     Expression,
     Overlay,

@@ -1,12 +1,12 @@
 """Runs launches whose tasks send results to the client with execution.send_result."""
 
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from typing import Any, cast
 
 from reorder.driver.core.requests import SyncLevel
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch
+from reorder.primitives.contexts import contextmanager
 
 
 def collect_results(

@@ -11,7 +11,7 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import Future
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from itertools import chain
 from queue import Empty, SimpleQueue
 from typing import NamedTuple
@@ -21,6 +21,7 @@ from reorder.driver.core.machine import DriverCore
 from reorder.driver.entry import Entry
 from reorder.driver.launch import Value
 from reorder.primitives.block_store import BlockStore
+from reorder.primitives.contexts import contextmanager
 from reorder.primitives.scratch_arrays import find_scratch_names
 
 POLL_SECONDS = 0.25

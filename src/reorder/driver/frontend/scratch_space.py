@@ -2,7 +2,6 @@
 
 import logging
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 
 from reorder.driver.core.requests import SyncLevel
 from reorder.driver.frontend.batch import count_bytes_per_copy
@@ -12,6 +11,7 @@ from reorder.driver.frontend.scratch_collector import ScratchCollector
 from reorder.driver.frontend.scratch_passes import ScratchPlanner, find_repeated_reads
 from reorder.driver.launch import Launch
 from reorder.primitives.block_store import BlockStore
+from reorder.primitives.contexts import contextmanager
 from reorder.primitives.expressions import Source, get_nbytes, is_rechunk, iterate_nodes
 from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.scratch_arrays import ScratchArray, iterate_scratch_sources

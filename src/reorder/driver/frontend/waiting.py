@@ -2,7 +2,6 @@
 
 import copy
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from typing import Protocol
 
 from reorder.driver.channel import ALL_LAUNCHES, WAIT_SLICE_SECONDS
@@ -14,6 +13,7 @@ from reorder.driver.frontend.lost_blocks import explain_loss
 from reorder.driver.frontend.rollback import roll_back
 from reorder.driver.frontend.submission import LaunchQueue
 from reorder.errors import ClusterError, DataLostError, LaunchCancelledError, NodeLostError
+from reorder.primitives.contexts import contextmanager
 from reorder.primitives.exceptions import break_reference_cycles
 from reorder.protocol.messages import TaskFault
 

@@ -10,11 +10,12 @@ import stat
 import struct
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 
 from reorder.durability import sync_path
+from reorder.primitives.contexts import contextmanager
 
 _MAX_THREAD_COUNT = 8
 _FS_IOC_FSGETXATTR = 0x801C581F

@@ -3,7 +3,7 @@
 import os
 import shutil
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, NamedTuple
@@ -22,6 +22,7 @@ from reorder.files.netcdf_sinks import VariableWrite, write_variables
 from reorder.files.posix.filesystem import exclude_hdf5_writers
 from reorder.files.posix.staging import Attempt, begin_attempt, publish_files
 from reorder.files.sessions import WriteBarrier
+from reorder.primitives.contexts import contextmanager
 from reorder.xarray.compat.patching import Original
 from reorder.xarray.compat.replaced_files import invalidate_managers
 from reorder.xarray.compat.writing.encoding import describe_decoding
