@@ -10,8 +10,10 @@ import sys
 
 import nbformat
 import numpy as np
+import pandas as pd
 import pytest
 from nbclient import NotebookClient
+from pandas.tseries.holiday import AbstractHolidayCalendar, Holiday, USFederalHolidayCalendar
 
 import reorder as ro
 from reorder.user_code import code_loading
@@ -103,6 +105,68 @@ def test_a_name_that_was_added_to_builtins_reaches_tasks(client, monkeypatch):
     for scale in (2, 3):
         monkeypatch.setattr(builtins, "ADDED_SCALE", scale, raising=False)
         assert ro.map(lambda _: ADDED_SCALE, [0]) == [scale]  # noqa: F821
+
+
+@pytest.mark.parametrize("name", ["display", "_"])
+def test_a_builtin_of_ipython_or_gettext_reaches_tasks(client, define_program, monkeypatch, name):
+    monkeypatch.setattr(builtins, name, str.upper, raising=False)
+    assert ro.map(define_program(f"def function(text): return {name}(text)", "script").function, "a") == ["A"]
+
+
+def count_holidays(year):
+    return len(USFederalHolidayCalendar().holidays(f"{year}-01-01", f"{year}-12-31"))
+
+
+def test_a_change_of_a_holiday_calendar_reaches_tasks(client, monkeypatch):
+    assert ro.map(count_holidays, [2024]) == [11]
+    with monkeypatch.context() as patches:
+        patches.setattr(USFederalHolidayCalendar, "rules", list(USFederalHolidayCalendar.rules))
+        USFederalHolidayCalendar.rules.append(Holiday("Christmas Eve", month=12, day=24))
+        patches.setattr(AbstractHolidayCalendar, "start_date", pd.Timestamp("2024-07-01"))
+        assert ro.map(count_holidays, [2024] * 8) == [12] * 8
+        assert ro.map(lambda _: USFederalHolidayCalendar().holidays()[0].month, [0]) == [7]
+    assert ro.map(count_holidays, [2024] * 8) == [11] * 8
+    assert set(ro.map(lambda _: USFederalHolidayCalendar().holidays()[0].year, range(8))) == {1970}
+
+
+def test_a_task_leaves_no_change_in_a_holiday_calendar(client):
+    def add_holiday(year):
+        USFederalHolidayCalendar.rules.append(Holiday("Christmas Eve", month=12, day=24))
+        return count_holidays(year)
+
+    assert ro.map(add_holiday, [2024]) == [12]
+    assert ro.map(count_holidays, [2024] * 8) == [11] * 8
+
+
+def test_log_records_of_tasks_reach_the_handlers_of_the_client(client, caplog):
+    def process_station(name):
+        logging.getLogger("own.stations").debug("opened %s", name)
+        logging.getLogger("own.stations").info("skipped %s", name, extra={"station": name})
+        try:
+            {}[name]
+        except KeyError:
+            logging.exception("no data")
+
+    ro.map(lambda _: logging.basicConfig(level=logging.DEBUG), range(8))  # Its handler ends with the task.
+    with caplog.at_level(logging.INFO):
+        ro.map(process_station, ["oslo", "lima"])
+        with pytest.raises(ZeroDivisionError) as raised:
+            ro.map(lambda name: process_station(name) or 1 / 0, ["rome"])
+    records = [item for item in caplog.records if item.funcName == "process_station"]
+    assert [item.getMessage() for item in records] == ["skipped oslo", "no data", "skipped lima", "no data"]
+    assert (records[2].name, records[2].station, records[3].levelno) == (
+        "own.stations",
+        "lima",
+        logging.ERROR,
+    )
+    assert "KeyError: 'lima'" in caplog.text
+    assert "skipped rome" in ro.get_fault(raised.value).output
+
+
+def test_log_records_beyond_the_limit_of_output_are_truncated(client, caplog, capsys):
+    ro.map(lambda count: [logging.warning("%0100d", index) for index in range(count)], [1000])
+    assert 600 < sum(item.name == "root" for item in caplog.records) < 700
+    assert "task output truncated" in capsys.readouterr().err
 
 
 def test_a_handle_that_a_package_keeps_in_a_context_variable_stays_in_the_client(install_module):

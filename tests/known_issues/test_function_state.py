@@ -25,10 +25,16 @@ from tests.integration.test_unnamed_state import COMPUTED_IMPORT_PROGRAM
 from tests.integration.test_user_modules import write_module as write_module
 
 pytestmark = pytest.mark.long
+MARK_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+WITH_AND_WITHOUT_SETUP = pytest.mark.parametrize("uses_setup", [True, pytest.param(False, marks=MARK_OPEN)])
 
 
-def test_a_changed_cached_object_of_a_package_reaches_tasks(client, install_module):
-    """It does through a setup. The comparison with a fresh import does not cover it."""
+def apply_change(client, change, uses_setup):
+    client.register_setup(change) if uses_setup else change()
+
+
+@WITH_AND_WITHOUT_SETUP
+def test_a_changed_cached_object_of_a_package_reaches_tasks(client, install_module, uses_setup):
     source = """
         import functools, types
         OFFSET = 0
@@ -36,10 +42,8 @@ def test_a_changed_cached_object_of_a_package_reaches_tasks(client, install_modu
         def get_settings(name): return types.SimpleNamespace(scale=1)
         def get_scale(name): return get_settings(name).scale
     """
-    module = install_module("cached_objects", source)
-    module.get_settings("ocean").scale = 2
-    assert ro.map(module.get_scale, ["ocean"]) == [1]
-    client.register_setup(lambda: setattr(module.get_settings("ocean"), "scale", 3))
+    module = install_module(f"cached_objects_{uses_setup}", source)
+    apply_change(client, lambda: setattr(module.get_settings("ocean"), "scale", 3), uses_setup)
     for module.OFFSET in range(3):  # Another setting empties the caches that tasks have filled.
         assert (
             ro.map(lambda name: module.get_scale(name) + module.OFFSET, ["ocean", "land"] * 2)
@@ -63,18 +67,16 @@ def test_a_large_cache_of_the_user_reaches_tasks(client, write_module):
     assert ro.map(lambda index: module.get_field()[index], [0]) == [1]
 
 
-def test_a_successful_launch_leaves_no_change_in_numpy(client):
-    """It may leave one in its executor. A setup gives later launches new executors."""
+@WITH_AND_WITHOUT_SETUP
+def test_a_successful_launch_leaves_no_change_in_numpy(client, uses_setup):
+    """A setup gives later launches new executors."""
 
     def count_items(_):
         return len(np.polynomial.Chebyshev([1])._superscript_mapping)
 
-    expected = ro.map(count_items, range(12))
     ro.map(lambda _: np.polynomial.Chebyshev([1])._superscript_mapping.clear(), range(12))
-    assert set(ro.map(count_items, range(12))) <= {0, *expected}
-    assert [count_items(0)] * 12 == expected
-    client.register_setup(lambda: None)
-    assert ro.map(count_items, range(12)) == expected
+    apply_change(client, lambda: None, uses_setup)
+    assert ro.map(count_items, range(12)) == [count_items(0)] * 12
 
 
 def test_a_computed_path_is_checked_although_the_clock_of_its_server_is_behind(client, tmp_path, monkeypatch):
@@ -100,16 +102,13 @@ def test_a_large_captured_set_has_the_exact_type(client):
     assert ro.map(lambda _: type(value_types) is set, [0]) == [True]
 
 
-def test_unnamed_state_of_a_platform_package_reaches_tasks(client, monkeypatch):
-    """It does through a setup. Without one, tasks have the default."""
-
+@WITH_AND_WITHOUT_SETUP
+def test_unnamed_state_of_a_platform_package_reaches_tasks(client, monkeypatch, uses_setup):
     def read_typecodes(name):
         return getattr(np, name)["Float"]
 
-    default = read_typecodes("typecodes")
-    monkeypatch.setitem(np.typecodes, "Float", "d")
-    assert ro.map(read_typecodes, ["typecodes"]) == [default]
-    client.register_setup(lambda: np.typecodes.update(Float="f"))
+    monkeypatch.setitem(np.typecodes, "Float", np.typecodes["Float"])
+    apply_change(client, lambda: np.typecodes.update(Float="f"), uses_setup)
     assert ro.map(read_typecodes, ["typecodes"] * 12) == [read_typecodes("typecodes")] * 12 == ["f"] * 12
 
 
@@ -151,8 +150,8 @@ def test_a_late_change_of_a_large_array_that_is_undone_raises(client):
             ro.map(lambda _: values[0], generate_items(item_count))
 
 
-def test_a_change_of_an_unpicklable_object_of_a_package_reaches_tasks(client, install_module):
-    """It does through a setup. Without one, each executor creates its own object."""
+@WITH_AND_WITHOUT_SETUP
+def test_a_change_of_an_unpicklable_object_of_a_package_reaches_tasks(client, install_module, uses_setup):
     source = """
         import sqlite3
         DATABASE = None
@@ -163,10 +162,8 @@ def test_a_change_of_an_unpicklable_object_of_a_package_reaches_tasks(client, in
             return DATABASE
         def read_version(_): return get_database().execute("pragma user_version").fetchone()[0]
     """
-    module = install_module("package_database", source)
-    module.get_database().execute("pragma user_version = 2")
-    assert ro.map(module.read_version, [0]) == [0]
-    client.register_setup(lambda: module.get_database().execute("pragma user_version = 3"))
+    module = install_module(f"package_database_{uses_setup}", source)
+    apply_change(client, lambda: module.get_database().execute("pragma user_version = 3"), uses_setup)
     assert ro.map(module.read_version, range(12)) == [module.read_version(0)] * 12 == [3] * 12
     assert ro.map(lambda item: module.read_version(item) + 1, range(12)) == [4] * 12
 

@@ -1,5 +1,6 @@
 """OutputCapture takes over process-wide state, so each test runs in its own interpreter."""
 
+import json
 import subprocess
 import sys
 import textwrap
@@ -31,7 +32,7 @@ def test_python_and_c_output_and_warnings_keep_their_order():
     assert run_captured("""
         print("python")
         ctypes.CDLL(None).printf(b"c\\n")
-        logging.warning("logged")
+        print("error", file=sys.stderr)
         os.write(2, b"descriptor\\n")
         for _ in range(3):
             np.ones(1) / 0
@@ -41,12 +42,23 @@ def test_python_and_c_output_and_warnings_keep_their_order():
     """) == [
         [
             ("stdout", "python\nc\n"),
-            ("stderr", "WARNING:root:logged\ndescriptor\n"),
+            ("stderr", "error\ndescriptor\n"),
             ("builtins:RuntimeWarning", "divide by zero encountered in divide"),
             ("stdout", "binary"),
         ],
         [],
     ]
+
+
+def test_log_records_keep_their_position_in_the_output():
+    records = run_captured("""
+        print("before")
+        logging.warning("logged %d", 1)
+        print("after")
+        print(capture.finish())
+    """)
+    assert [channel for channel, _ in records] == ["stdout", "log", "stdout"]
+    assert json.loads(records[1][1])["msg"] == "logged 1"
 
 
 def test_state_does_not_reach_the_next_task():

@@ -2,6 +2,7 @@
 
 import ctypes
 import io
+import logging
 import os
 import sys
 import warnings
@@ -12,9 +13,11 @@ from typing import Any, TextIO
 
 import numpy as np
 
+from reorder.executor.log_forwarding import forward_log_records
 from reorder.executor.output_files import MAX_CHARACTERS, OutputFiles, read_file_end, read_range
 from reorder.primitives.execution import CURRENT_TILE, LOGGED_TILE
 from reorder.primitives.stage import Environment
+from reorder.protocol.messages import LOG_CHANNEL
 from reorder.user_code.warning_filters import load_filters
 
 MAX_RECORDS = 256
@@ -25,6 +28,8 @@ TRUNCATION_NOTICE = (
 
 _DESCRIPTORS = {"stdout": 1, "stderr": 2}
 _MAX_LOG_BYTES = 16 * MAX_CHARACTERS
+_MAX_RECORD_OVERHEAD = 16
+"""The bytes of the forwarded log records of a task may be this multiple of MAX_CHARACTERS."""
 _UNBUFFERED_MODE = 2
 _ERROR_CONDITIONS = ("divide", "over", "under", "invalid")
 
@@ -63,7 +68,7 @@ class _ChannelWriter(io.RawIOBase):
 
 
 class OutputCapture:
-    """Takes over descriptors 1 and 2, sys.stdout, sys.stderr and the warning filters of this process.
+    """Takes over descriptors 1 and 2, sys.stdout, sys.stderr, logging and the warning filters.
 
     Python-level text outside begin and finish, such as the executor's own traceback, goes to the original
     descriptors.
@@ -88,6 +93,7 @@ class OutputCapture:
         self._seen_warnings: set[tuple[str, str]] = set()
         self._character_count = 0
         self._is_truncated = False
+        forward_log_records(self._write_log_record)
 
     def begin(self, environment: Environment) -> None:
         """Start a task under the driver's error state and warning filters, whatever the last task left."""
@@ -161,6 +167,20 @@ class OutputCapture:
         else:
             self._drain_descriptors()
             self._append_record(channel, data.decode(errors="replace"))
+
+    def _write_log_record(self, level: int, text: str, line: str) -> None:
+        """text counts toward MAX_CHARACTERS, and line is what the client receives."""
+        if not self._is_active or len(text) + self._character_count > MAX_CHARACTERS:
+            if self._is_active or level >= logging.WARNING:
+                self.write_bytes("stderr", text.encode(errors="backslashreplace"))
+            return
+        self._drain_descriptors()
+        self._log_text(text)
+        if not self._is_truncated:
+            if not self._records or self._records[-1][0] != LOG_CHANNEL:
+                self._records.append((LOG_CHANNEL, []))
+            self._records[-1][1].append(line)
+            self._character_count += max(len(text), len(line) // _MAX_RECORD_OVERHEAD)
 
     def _open_stream(self, channel: str) -> io.TextIOWrapper:
         writer: Any = _ChannelWriter(self, channel)

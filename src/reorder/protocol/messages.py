@@ -20,7 +20,9 @@ FIRST_TASK_KEY: TaskKey = (NO_SEQUENCE, 0, 0)
 """Precedes every task."""
 
 DIGEST_MODULUS = 1 << 64
-STREAM_CHANNELS = ("stdout", "stderr")
+LOG_CHANNEL = "log"
+"""Each line has the attributes of a logging.LogRecord as JSON."""
+STREAM_CHANNELS = ("stdout", "stderr", LOG_CHANNEL)
 RESULT_CHANNEL = "result"
 
 

@@ -16,7 +16,7 @@ _GLOBAL_OPERATIONS = frozenset(
     ["LOAD_GLOBAL", "STORE_GLOBAL", "DELETE_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"]
 )
 _STANDARD_BUILTINS = frozenset(takewhile("open".__ne__, vars(builtins))).union(
-    ["open", "copyright", "credits", "exit", "help", "license", "quit", "display", "get_ipython"]
+    ["open", "copyright", "credits", "exit", "help", "license", "quit", "get_ipython"]
 )
 """The interpreter adds open last. The others belong to site and IPython."""
 _FUNCTION_ATTRIBUTES = (
@@ -71,7 +71,7 @@ def read_annotations(owner: Any) -> Any:
 
 
 def _is_added_builtin(name: str) -> bool:
-    return name not in _STANDARD_BUILTINS and name in vars(builtins) and not name.startswith("_")
+    return name not in _STANDARD_BUILTINS and name in vars(builtins) and not name.startswith("__")
 
 
 def read_cells(function: FunctionType) -> dict[int, Any]:

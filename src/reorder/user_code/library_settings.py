@@ -4,12 +4,14 @@ The client sends the options that differ from their defaults. An executor applie
 afterwards undoes them together with the task's own changes.
 """
 
+import logging
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import Context
 from enum import Enum
 from functools import reduce
+from operator import attrgetter
 from typing import Any, NamedTuple
 
 from reorder.user_code.code_loading import load_separately
@@ -30,6 +32,10 @@ _DEFAULT_FILL_VALUES = {
     "S": b"N/A",
     "U": "N/A",
 }
+_CALENDAR_OPTIONS = (
+    "USFederalHolidayCalendar.rules",
+    *(f"AbstractHolidayCalendar.{name}" for name in ("rules", "start_date", "end_date")),
+)
 _DECIMAL_OPTIONS = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
 
 
@@ -100,6 +106,15 @@ def _write_mime_types(module: Any, options: Options) -> None:
         module.add_type(mime_type, extension)
 
 
+def _read_calendars(module: Any) -> Options:
+    return {path: attrgetter(path)(module) for path in _CALENDAR_OPTIONS}
+
+
+def _write_calendars(module: Any, options: Options) -> None:
+    for path, value in options.items():
+        setattr(getattr(module, path.split(".")[0]), path.split(".")[1], value)
+
+
 LIBRARIES = {
     "logging": Library(
         _read_logging_options,
@@ -150,6 +165,7 @@ LIBRARIES = {
         lambda module: module.OPTIONS, _read_xarray_defaults, is_sent=lambda key: key != "chunk_manager"
     ),
     "pandas._config.config": Library(lambda module: module._global_config, _read_pandas_defaults),
+    "pandas.tseries.holiday": Library(_read_calendars, lambda module: {}, _write_calendars),
     "dask.config": Library(
         lambda module: module.config,
         lambda module: module.merge(*module.defaults),
@@ -245,9 +261,7 @@ class LibrarySettings:
         """The options between tasks, of the imported libraries that are not context-local."""
         self._pending_changes: dict[str, bytes] = {}
         """The client's changes for libraries that the running task has not imported so far."""
-        self._search_path = list(sys.path)
-        self._recursion_limit = sys.getrecursionlimit()
-        self._take_snapshots({})
+        self.accept_setup()
 
     def apply_settings(self, changes: dict[str, bytes]) -> None:
         """Call this in the task's context, with the pickled Changes of each library."""
@@ -266,13 +280,14 @@ class LibrarySettings:
             self._apply_pending_changes()
 
     def accept_setup(self) -> None:
-        self._search_path, self._recursion_limit = list(sys.path), sys.getrecursionlimit()
+        self._search_path: list[str] = list(sys.path)
+        self._recursion_limit, self._log_handlers = sys.getrecursionlimit(), list(logging.root.handlers)
         self._take_snapshots({})
 
     def restore_settings(self) -> None:
         self._pending_changes = {}
         sys.setrecursionlimit(self._recursion_limit)
-        sys.path[:] = self._search_path
+        sys.path[:], logging.root.handlers[:] = self._search_path, self._log_handlers
         for name, changes in self._find_undoing_changes().items():
             _apply_changes(name, changes)
 

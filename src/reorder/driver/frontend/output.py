@@ -1,12 +1,21 @@
 """Shows what tasks printed and warned, in program order, and collects the results that they sent."""
 
+import json
+import logging
 import sys
 from collections import deque
 from typing import Any
 
 from reorder.driver.entry import StageRecord
 from reorder.driver.launch import Origin
-from reorder.protocol.messages import RESULT_CHANNEL, STREAM_CHANNELS, TaskOutput
+from reorder.protocol.messages import LOG_CHANNEL, RESULT_CHANNEL, STREAM_CHANNELS, TaskOutput
+
+
+def _handle_log_records(text: str) -> None:
+    for record in map(logging.makeLogRecord, map(json.loads, text.splitlines())):
+        if (logger := logging.getLogger(record.name)) is logging.root and not logger.handlers:
+            logging.basicConfig()  # As logging.warning does.
+        logger.handle(record)
 
 
 class OutputRelease:
@@ -31,7 +40,9 @@ class OutputRelease:
                 continue  # The launches that a forwarded pass replaces show its output.
             if record.origin is not previous:
                 previous, shown = record.origin, set()
-            if output.channel in STREAM_CHANNELS:
+            if output.channel == LOG_CHANNEL:
+                _handle_log_records(output.text)
+            elif output.channel in STREAM_CHANNELS:
                 getattr(sys, output.channel).write(output.text)
             elif output.channel == RESULT_CHANNEL:
                 if record.origin is self.result_origin:
