@@ -18,3 +18,7 @@ its own n-th of the table before an empty slot, which needs a table of about n²
 
 **Test.** `test_a_captured_set_has_the_exact_type_and_the_clients_order`; `test_a_large_captured_set_has_the_exact_type`,
 `test_a_captured_frozenset_has_the_exact_type` and `test_each_of_many_captured_sets_has_the_exact_type` are expected failures.
+
+**Later.** A loop that compares the previous value's type, and a helper that holds the `is`, were missed, because the search followed the order of one
+function's bytecode. A call of `type` anywhere in the user's code now counts with an `is` anywhere in it, which refuses more unrelated tests.
+A comparison inside a library stays open. Test: `test_an_indirect_test_for_the_exact_type_of_a_large_set_raises`.

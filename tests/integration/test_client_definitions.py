@@ -1,5 +1,7 @@
 """Objects that return from the cluster leave the client's classes and functions as they are."""
 
+import operator
+
 import numpy as np
 import pytest
 import xarray as xr
@@ -93,3 +95,60 @@ def test_a_task_returns_and_raises_instances_with_decorated_methods(client, defi
     assert type(raised.value.args[0]) is script.Model
     with pytest.raises(TypeError, match=r"_thread\.lock"):
         ro.map(script.return_lock, [0])
+
+
+@pytest.mark.parametrize("default", ["np.float32", "np.mean", "pathlib.Path('a')", "Unit.KELVIN", "object()"])
+def test_a_returned_function_with_any_default_is_the_original(client, define_program, default):
+    source = f"""
+        import enum, functools, pathlib, numpy as np
+        OFFSET, Unit = 273, enum.Enum("Unit", "KELVIN")
+        def convert(value, option={default}): return value - OFFSET
+        class Model:
+            def predict(self): return OFFSET
+        def function(_): return convert, functools.partial(convert, 1), Model().predict
+    """
+    script = define_program(source, "script")
+    ((function, bound, method),) = ro.map(script.function, [0])
+    assert (function, bound.func, method.__func__) == (script.convert, script.convert, script.Model.predict)
+
+
+@pytest.mark.parametrize("location", ["script", "module", "source"])
+def test_returned_markers_keep_their_identity(client, define_program, location):
+    source = """
+        import math, numpy as np
+        class Unset: pass
+        MISSING, UNSET = object(), Unset()
+        def function(item): return [MISSING, UNSET, np.nan, math.nan, item, float("nan"), object(), Unset()]
+    """
+    program, item = define_program(source, location), object()
+    expected = program.function(item)
+    for results in ro.map(program.function, [item, item]):
+        assert list(map(operator.is_, results, expected)) == [True] * 5 + [False] * 3
+    assert ro.map(lambda value: value, [item, np.nan]) == [item, np.nan]
+
+
+def test_a_marker_that_a_task_has_changed_is_returned_with_its_attributes(client):
+    class Record:
+        pass
+
+    (record,) = ro.map(lambda item: setattr(item, "year", 2000) or item, [Record()])
+    assert record.year == 2000
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        np.arange(6, dtype=">f4").reshape(2, 3)[:, ::-1],
+        np.ma.masked_equal(np.arange(3, dtype=">i2"), 1),
+        np.arange(3).astype(">M8[s]"),
+        np.array(["ab", "c", "d"], ">U2")[::2],
+    ],
+)
+def test_an_array_keeps_its_byte_order(client, values):
+    def describe_array(array):
+        return array.dtype.str, array.tobytes(), np.ma.getmaskarray(array).tolist()
+
+    ((item, captured, result),) = ro.map(
+        lambda item: (describe_array(item), describe_array(values), item[::-1]), [values[:]]
+    )
+    assert item == captured == describe_array(result[::-1]) == describe_array(values)

@@ -1,9 +1,11 @@
 """reorder.map raises if its iterator changes a variable that the calls use, and accepts other iterators."""
 
+import functools
 import io
 import itertools
 import logging
 import pickle
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -332,3 +334,65 @@ def test_common_iterators_are_accepted(client, tmp_path):
 def test_a_progress_bar_is_accepted(client):
     progress_bar = pytest.importorskip("tqdm").tqdm(range(-3, 0), file=io.StringIO())
     assert ro.map(abs, progress_bar) == [3, 2, 1]
+
+
+class Parameters:
+    albedo, run_count = 0.3, 0
+
+    def render(self):
+        return "{0.albedo}".format(self)  # noqa: UP030, UP032
+
+
+@pytest.mark.parametrize("holder", ["variable", "method", "partial", "container"])
+def test_a_change_of_an_attribute_that_only_a_library_reads_raises(client, holder):
+    def vary_albedo():
+        for parameters.albedo in (0.1, 0.5):
+            yield 0
+        parameters.albedo = 0.3
+
+    template, parameters = "{0.albedo}", Parameters()
+    models = [parameters]
+    functions = {
+        "variable": lambda _: template.format(parameters),
+        "method": lambda _: parameters.render(),
+        "partial": functools.partial(template.format, parameters),
+        "container": lambda index: template.format(models[index]),
+    }
+    with pytest.raises(pickle.PicklingError, match="albedo"):
+        ro.map(functions[holder], vary_albedo())
+
+
+def test_an_iterator_may_change_an_attribute_beside_those_that_the_calls_read(client):
+    def count_runs():
+        for parameters.run_count in range(3):
+            yield 0
+
+    parameters = Parameters()
+    assert ro.map(lambda _: parameters.albedo, count_runs()) == [0.3] * 3
+
+
+@pytest.mark.parametrize("holder", ["item", "variable", "constant"])
+def test_an_iterator_that_rewrites_a_file_of_the_calls_raises(client, tmp_path, monkeypatch, holder):
+    def write_namelists():
+        for text in "121":
+            path.write_text(text)
+            yield path if holder == "item" else None
+
+    monkeypatch.chdir(tmp_path)
+    path = tmp_path / "input.nml"
+    functions = {
+        "item": lambda item: item.read_text(),
+        "variable": lambda _: path.read_text(),
+        "constant": lambda _: Path("input.nml").read_text(),
+    }
+    with pytest.raises(pickle.PicklingError, match=r"changes the file .*input\.nml"):
+        ro.map(functions[holder], write_namelists())
+
+
+def test_an_iterator_may_write_a_file_for_each_item(client, tmp_path):
+    def write_namelists():
+        for text in "123":
+            (path := tmp_path / f"{text}.nml").write_text(text)
+            yield path
+
+    assert ro.map(Path.read_text, write_namelists()) == ["1", "2", "3"]

@@ -484,6 +484,23 @@ def test_a_copy_of_a_captured_set_has_the_order_of_the_clients_copy(client):
     assert ro.map(lambda _: list(stations.copy()), [0]) == [list(stations.copy())]
 
 
+def test_an_indirect_test_for_the_exact_type_of_a_large_set_raises(client):
+    def is_set_type(value_type, expected_type=set):
+        return value_type is expected_type
+
+    def count_repeated_types(_):
+        count, previous_type, expected_type = 0, None, set
+        for value in (values, 1):
+            count += previous_type is expected_type
+            previous_type = type(value)
+        return count
+
+    values = set(map(str, range(500)))
+    for function in (count_repeated_types, lambda _: is_set_type(type(values))):
+        with pytest.raises(pickle.PicklingError, match="Use isinstance"):
+            ro.map(function, [0])
+
+
 def test_a_test_for_the_exact_type_of_a_large_set_raises(client):
     values = set(map(str, range(129)))
     with pytest.raises(pickle.PicklingError, match="Use isinstance"):

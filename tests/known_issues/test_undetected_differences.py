@@ -1,5 +1,6 @@
 """Differences between a task and a sequential program that no check finds."""
 
+import operator
 import os
 import pickle
 import time
@@ -27,10 +28,7 @@ def test_a_second_change_within_one_timestamp_tick_is_found(tmp_path, monkeypatc
 
 
 @MARK_OPEN
-def test_the_type_of_a_large_set_equals_an_alias_in_another_function(client):
-    def is_set_type(value_type, expected_type=set):
-        return value_type is expected_type
-
+def test_a_library_finds_the_exact_type_of_a_large_set(client):
     values = set(map(str, range(500)))
     with suppress(pickle.PicklingError):
-        assert ro.map(lambda _: is_set_type(type(values)), [0]) == [True]
+        assert ro.map(lambda _: operator.is_(type(values), set), [0]) == [True]

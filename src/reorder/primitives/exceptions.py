@@ -25,6 +25,7 @@ from msgspec import Struct, msgpack
 from reorder.errors import RemoteTaskError
 from reorder.user_code.builtin_subclasses import check_struct
 from reorder.user_code.class_loading import ClassReferenceMixin
+from reorder.user_code.substitutes import get_nan
 from reorder.user_code.user_modules import PACKAGE_DIRECTORY
 
 MAX_ENCODED_BYTES = 1 << 20
@@ -380,6 +381,10 @@ class ClassPreservingUnpickler(pickle.Unpickler):
         if value is not cloudpickle.cloudpickle._class_setstate:
             return value
         return lambda cls, state: cls if cls in self._known_classes else value(cls, state)
+
+    def persistent_load(self, is_numpy: bool) -> float:
+        """Only the NaN constants of a result have persistent ids."""
+        return get_nan(is_numpy)
 
     def load(self) -> Any:
         self._known_classes = set(cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS)

@@ -1,12 +1,13 @@
 """The kernel of reorder.map. Items arrive pickled in a byte array, and results leave as task output."""
 
 import io
+import math
 import pickle
 import struct
 import traceback
 from collections.abc import Callable, Iterable, Sequence, Sized
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from itertools import combinations, permutations, product
 from typing import Any, NamedTuple
 
@@ -43,6 +44,7 @@ MIN_SEPARATE_BUFFER_BYTES = 1 << 16
 BUFFER_ALIGNMENT = 64
 
 _LENGTH = struct.Struct("<Q")
+_PICKLED_NAN = pickle.BINFLOAT + struct.pack(">d", np.nan)
 _WRAPPING_ITERATOR_TYPES = (enumerate, zip, type(iter(np.empty(0))))
 _PLAIN_ITERATOR_TYPES = (
     *(type(iter(item)) for item in ([0], (0,), {0}, {0: 0}, {0: 0}.values(), {0: 0}.items(), range(0))),
@@ -64,7 +66,7 @@ def pack_items(
         pickled_items.append(pickle_item(item, shared))
         if can_run_code:
             watch = watch or IteratorWatch(function, (items, iterator))
-            watch.check_item(shared.values[shared_count:])
+            watch.check_item(shared.values[shared_count:], pickled_items[-1].named_paths)
     if watch:
         watch.check_final_state()
     apply = partial(apply_to_item, function)
@@ -139,6 +141,16 @@ def encode_result(result: object) -> bytes:
     return _encode_with_pickler(ClassReferencePickler, result)
 
 
+@cache
+def _add_nan_references(pickler_type: type[ResultPickler]) -> type[ResultPickler]:
+    """Return a subclass that keeps the identity of np.nan and math.nan, at the cost of a call per object."""
+
+    def identify_nan(_: object, value: object) -> bool | None:
+        return value is np.nan if value is np.nan or value is math.nan else None
+
+    return type(pickler_type.__name__, (pickler_type,), {"persistent_id": identify_nan})
+
+
 def _encode_with_pickler(pickler_type: type[ResultPickler], result: object) -> bytes:
     buffers: list[memoryview] = []
 
@@ -149,6 +161,10 @@ def _encode_with_pickler(pickler_type: type[ResultPickler], result: object) -> b
 
     pickler_type(file := io.BytesIO(), is_in_band).dump(result)
     data: Any = file.getvalue()
+    if _PICKLED_NAN in data:
+        buffers.clear()
+        _add_nan_references(pickler_type)(file := io.BytesIO(), is_in_band).dump(result)
+        data = file.getvalue()
     parts, offset = [_LENGTH.pack(len(data)), data], _LENGTH.size + len(data)
     for view in buffers:
         header = _LENGTH.pack(len(view)) + bytes(-(offset + _LENGTH.size) % BUFFER_ALIGNMENT)

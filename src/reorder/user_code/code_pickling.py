@@ -83,8 +83,9 @@ from reorder.user_code.reductions import (
     reduce_standard_object,
     reduce_view,
 )
+from reorder.user_code.sentinels import is_marker, reduce_marker, sent_markers
 from reorder.user_code.setups import get_handle, setup_handles
-from reorder.user_code.substitutes import CapturedSet, Substitutes, has_exact_set_test
+from reorder.user_code.substitutes import CapturedSet, Substitutes
 from reorder.user_code.task_scope import refuse_imports
 from reorder.user_code.user_modules import (
     collect_sources,
@@ -277,6 +278,8 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif id(value) in setup_handles:
             self._classifier.record_handle()
             return get_handle, setup_handles[id(value)][0]
+        elif (markers := sent_markers.get()) is not None and is_marker(value):
+            return reduce_marker(value, markers)
         elif value_type in self._copied_classes and (
             (reduction := reduce_with_new_arguments(value)) is not NotImplemented
         ):
@@ -337,7 +340,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             function.__code__, function.__code__.co_filename
         )
         if self._classifier.record_code(function.__code__):
-            self._substitutes.requires_exact_sets |= has_exact_set_test(function)
+            self._substitutes.record_function(function)
             self._record_imports(function)
         arguments = list_function_arguments(function, self._get_namespace(function, facts), self._cells)
         if function in self._deferred_methods:

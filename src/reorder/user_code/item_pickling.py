@@ -82,6 +82,7 @@ class PickledItem(NamedTuple):
     """Those that no other item holds. They keep their own streams, and the task returns their states."""
     mutable_objects: dict[int, Any]
     """By id."""
+    named_paths: tuple[bytes, ...]
 
 
 class _ItemPickler(CodePickler):
@@ -99,8 +100,8 @@ class _ItemPickler(CodePickler):
             self._shared.values.append(CapturedSet)  # The function's pickler checks the code for it.
         states = list_generator_states(self._generators) if states is None else states
         mutable_objects = dict(self._mutable_objects)
-        self.dump((states, self._classifier.list_named_paths()))
-        return PickledItem(self._buffer.getvalue(), [generator for generator, _ in states], mutable_objects)
+        self.dump((states, paths := self._classifier.list_named_paths()))
+        return PickledItem(self._buffer.getvalue(), [item for item, _ in states], mutable_objects, paths)
 
     def persistent_id(self, value: Any) -> object:
         if type(value) in SCALAR_TYPES or type(value) is tuple:

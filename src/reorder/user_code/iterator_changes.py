@@ -4,23 +4,29 @@ All calls get the state after the last item, as with list(items). This compariso
 result and an error. See journal/decisions/closed-list-items.md.
 """
 
+import dis
 import gc
 import os
 import pickle
 import posix
 import sys
+import time
 import warnings
+from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
 from enum import Enum
-from functools import cached_property
-from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from functools import cached_property, lru_cache
+from itertools import pairwise
+from pathlib import Path
+from types import CellType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 import cloudpickle
 import numpy as np
 from xxhash import xxh3_128
 
+from reorder.user_code.cached_files import can_have_changed, read_signature
 from reorder.user_code.captures import check_capturable
 from reorder.user_code.client_settings import _is_sent
 from reorder.user_code.code_facts import analyze_code, get_function_state
@@ -40,8 +46,14 @@ from reorder.user_code.package_scope import is_inspected_module
 from reorder.user_code.process_state import get_working_directory
 from reorder.user_code.random_streams import GENERATOR_TYPES
 from reorder.user_code.reductions import reduce_standard_object
-from reorder.user_code.user_modules import find_imported_names, get_imported_module, is_user_code
+from reorder.user_code.user_modules import (
+    find_imported_names,
+    get_imported_module,
+    is_user_code,
+    iterate_code,
+)
 
+MAX_HASHED_FILE_BYTES = 1 << 20
 _IDENTITY_TYPES: tuple[Any, ...] = (
     *(CACHED_FUNCTION_TYPE, Enum, np.ufunc, np.random.Generator, np.random.SeedSequence),
     *GENERATOR_TYPES,
@@ -67,6 +79,15 @@ def _is_plain_instance(value: object) -> bool:
     bases = [base for base in type(value).__mro__ if base.__module__ not in ("abc", "typing")][:-1]
     is_plain = bool(bases) and all(is_user_code(base) and "__slots__" not in vars(base) for base in bases)
     return is_plain or type(value) is SimpleNamespace
+
+
+@lru_cache(maxsize=4096)
+def _list_passed_names(code: CodeType) -> set[str]:
+    """Return the variables and attributes whose values code uses other than to access an attribute."""
+    pairs = pairwise(item for part in iterate_code(code) for item in dis.get_instructions(part))
+    loads = [first for first, second in pairs if not second.opname.endswith(("_ATTR", "_METHOD"))]
+    values = [item.argval for item in loads if "LOAD" in item.opname and item.opname != "LOAD_CONST"]
+    return {name for value in values for name in (value if type(value) is tuple else [value])}
 
 
 class _DigestPickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -154,6 +175,14 @@ class _Snapshot(NamedTuple):
     """The iterator can reach a part of value, and so change it in place."""
 
 
+def _read_file_state(path: str, needs_digest: bool) -> object:
+    """A timestamp does not show a second change within its tick, so a small new file has a digest."""
+    with suppress(OSError):
+        if needs_digest and os.path.getsize(path) <= MAX_HASHED_FILE_BYTES:
+            return xxh3_128(Path(path).read_bytes()).digest()
+    return read_signature(path)
+
+
 def _read_settings() -> dict[str, Any]:
     settings: dict[str, Any] = read_library_options()
     can_raise = any(item[0] == "error" for item in warnings.filters)
@@ -177,11 +206,16 @@ class IteratorWatch:
         """Each module, class and instance, with the names of its attributes that are watched."""
         self._names: set[str] = set()
         """Those that the visited code uses. Other attributes, such as the iterator's counter, may change."""
+        self._passed_names = {""}
+        self._names_by_id = defaultdict[int, set[str]](lambda: {"self"})
+        """The variables that hold each instance, and "" if a container does. Other code may get all of it."""
+        self._file_states: dict[str, object] = {}
+        self._new_strings, self._function_paths = list[Any](), list[str]()
         self._lazy_variables: dict[int, Any] = {}
         self._pending: list[Any] = _DigestPickler(self._settings, {}).references
-        self._watch_variable(_Variable({"function": function}, "function"))
+        self._watch_variable(_Variable({"self": function}, "self"))
 
-    def check_item(self, new_code: Iterable[Any]) -> None:
+    def check_item(self, new_code: Iterable[Any], named_paths: Iterable[bytes] = ()) -> None:
         """Call this for each item, with the code that no earlier item holds."""
         self._check_settings()
         for snapshot in self._snapshots.values():
@@ -197,9 +231,19 @@ class IteratorWatch:
                 for name in self._select_attributes(owner) - watched_names:
                     watched_names.add(name)
                     self._watch_variable(_Variable(vars(owner), name))
-        self._iterator_parts = None
+        self._function_paths += map(os.fspath, filter(os.path.isfile, self._new_strings))
+        self._iterator_parts, self._new_strings = None, []
+        self._check_files([*self._function_paths, *map(os.fsdecode, named_paths)])
+
+    def _check_files(self, paths: list[str]) -> None:
+        for path in paths:
+            if (old := self._file_states.get(path)) and old != _read_file_state(path, type(old) is bytes):
+                raise _make_error(f"the file {path!r}")
+            if not old and os.path.isfile(path):
+                self._file_states[path] = _read_file_state(path, can_have_changed(path, time.time() - 1))
 
     def check_final_state(self) -> None:
+        self._check_files(list(self._file_states))
         self._check_settings()
         for snapshot in self._snapshots.values():
             self._check_variable(snapshot)
@@ -242,6 +286,10 @@ class IteratorWatch:
             is_exposed = bool(parts if reached is None else parts.keys() & reached.keys())
             self._snapshots[key] = _Snapshot(variable, value, pickler.digest, is_exposed)
             self._pending += pickler.references
+            self._new_strings += [value] if issubclass(type(value), str | Path) else []
+            for item in pickler.references:
+                is_direct = item is value or (type(value) is MethodType and item is value.__self__)
+                self._names_by_id[id(item)].add(variable.name if is_direct else "")
 
     def _visit_owner(self, owner: Any) -> None:
         if type(owner) in (FunctionType, CACHED_FUNCTION_TYPE):
@@ -263,6 +311,8 @@ class IteratorWatch:
             ]
         else:
             self._names |= facts.names.union(facts.strings)
+            self._new_strings += facts.strings
+            self._passed_names |= _list_passed_names(code)
             self._pending += map(sys.modules.get, find_imported_names(code, namespace.get("__package__")))
             computed_names = select_script_globals(namespace, facts, ()) if looks_up_globals(facts) else ()
             variables = [_Variable(namespace, name) for name in (*facts.global_names, *computed_names)]
@@ -284,7 +334,9 @@ class IteratorWatch:
                 for name, value in namespace.items()
                 if name.startswith("__") and type(value) is FunctionType and name not in _UNREAD_SPECIAL_NAMES
             )
-        elif not (self._names.isdisjoint(_REFLECTION_NAMES) or isinstance(owner, ModuleType)):
+        elif not isinstance(owner, ModuleType) and (
+            self._names & _REFLECTION_NAMES or self._passed_names & self._names_by_id[id(owner)]
+        ):
             names.update(namespace)
         return {name for name in names if type(getattr(type(owner), name, None)) is not cached_property}
 

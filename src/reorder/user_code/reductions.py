@@ -16,6 +16,7 @@ from collections.abc import Callable
 from functools import cached_property, partial, singledispatch
 from importlib import import_module
 from itertools import pairwise
+from operator import methodcaller
 from types import FunctionType
 from typing import Any, NoReturn
 
@@ -196,8 +197,16 @@ def reduce_extended_instance(value: Any) -> Any:
     if attributes := _find_omitted_attributes(value):
         constructor, arguments, state = value.__reduce_ex__(2)[:3]
         return constructor, arguments, (state, attributes), None, None, set_state_and_attributes
+    if issubclass(type(value), np.ndarray) and _is_swapped_by_pickle(value):
+        return methodcaller("astype", value.dtype), (value.astype(value.dtype.newbyteorder()),)
     reduction = reduce_builtin_subclass(value)
     return reduce_without_constructor(value) if reduction is NotImplemented else reduction
+
+
+def _is_swapped_by_pickle(values: NDArray[Any]) -> bool:
+    """NumPy restores the native byte order, except for a contiguous buffer."""
+    is_buffer = type(values) is np.ndarray and values.flags.forc and values.dtype.kind not in "mM"
+    return not (values.dtype.isnative or values.dtype.names or is_buffer)
 
 
 def _find_omitted_attributes(value: Any) -> dict[str, Any]:

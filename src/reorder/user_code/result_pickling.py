@@ -8,21 +8,23 @@ import math
 import pickle
 import sys
 from collections.abc import Callable
-from types import BuiltinFunctionType, FunctionType
+from types import BuiltinFunctionType, FunctionType, MethodType
 from typing import Any
 
 import cloudpickle
 import numpy as np
 from cloudpickle.cloudpickle import _class_setstate, _should_pickle_by_reference
 
-from reorder.user_code.cache_entries import list_plain_data
 from reorder.user_code.class_loading import ClassReferenceMixin
 from reorder.user_code.code_facts import analyze_code, copy_function, get_function_state
 from reorder.user_code.code_loading import select_value
 from reorder.user_code.computed_names import looks_up_globals
+from reorder.user_code.module_state import get_module_object, locate_module_objects
 from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, is_code
 from reorder.user_code.reductions import PickledCall, reduce_extended_instance, reject_file_handle
+from reorder.user_code.sentinels import get_sent_marker, is_marker
 from reorder.user_code.struct_classes import reduce_returned_struct
+from reorder.user_code.task_scope import get_task_scope
 from reorder.user_code.user_modules import is_user_code
 from reorder.user_code.value_identity import compute_value_digest
 
@@ -76,8 +78,7 @@ def _describe_function(function: FunctionType) -> object:
     state = function.__defaults__ or (), function.__kwdefaults__ or {}, vars(function).copy()
     wrapped = state[2].pop("__wrapped__", None)
     is_wrapper = type(wrapped) is FunctionType
-    is_comparable = list_plain_data(state) and (is_wrapper or not function.__closure__)
-    digest = compute_value_digest(state) if is_comparable else id(function)
+    digest = ((is_wrapper or not function.__closure__) and compute_value_digest(state)) or id(function)
     return function.__code__, digest, _describe_function(wrapped) if is_wrapper else None
 
 
@@ -89,6 +90,10 @@ def _select_script_function(copy: FunctionType, refusal: str) -> Any:
     if refusal:
         raise pickle.UnpicklingError(refusal)
     return copy
+
+
+def _is_named_method(method: MethodType) -> bool:
+    return is_user_code(method.__func__) and getattr(method.__self__, method.__name__, None) == method
 
 
 class _EndOfDefinition:
@@ -115,6 +120,13 @@ class ResultPickler(cloudpickle.Pickler):  # type: ignore[misc]
                 return _select_script_function, (self._wrap_definition(copy), refusal)
             if refusal and not _should_pickle_by_reference(value):
                 raise pickle.PicklingError(refusal)
+        if type(value) is MethodType and _is_named_method(value):
+            return getattr, (value.__self__, value.__name__)
+        if is_marker(value) and (scope := get_task_scope()):
+            if value in scope.marker_indices:
+                return get_sent_marker, (scope.marker_indices[value],)
+            if location := locate_module_objects(scope.sources.keys() & sys.modules.keys()).get(id(value)):
+                return get_module_object, location
         reject_file_handle(value, "the result of a task")
         is_class = issubclass(type(value), type)
         reduction = reduce_returned_struct(value) if is_class else reduce_extended_instance(value)

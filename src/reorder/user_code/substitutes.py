@@ -109,35 +109,28 @@ class _PickledSet:
 
 
 @lru_cache(maxsize=4096)
-def _list_identity_operands(code: CodeType) -> list[list[str]]:
-    """Return the dotted name right of each "is" that may compare a type, or [] for another expression."""
-    operands = []
-    for part in (item for item in iterate_code(code) if {"type", "set", "frozenset"} & set(item.co_names)):
-        names, type_count = list[str](), 0  # The preceding calls of type, except type(value).__name__.
-        for first, second in pairwise(dis.get_instructions(part)):
-            if first.opname in ("LOAD_GLOBAL", "LOAD_DEREF"):
-                names, type_count = [first.argval], type_count + (first.argval == "type")
-            else:
-                names = [*names, first.argval] if names and first.opname == "LOAD_ATTR" else []
-            type_count -= type_count > 0 and first.opname == "CALL" and second.argval == "__name__"
-            is_type_test = first.argval in ("set", "frozenset") or type_count
-            if second.opname == "IS_OP" and first.opname != "LOAD_CONST" and is_type_test:
-                operands.append(names)
-    return operands
+def _read_identity_tests(code: CodeType) -> tuple[bool, list[list[str]]]:
+    """Return whether code gets a type, and the dotted name right of each "is", or [] for another operand."""
+    operands, names, type_count = [], list[str](), 0  # The calls of type, except type(value).__name__.
+    for first, second in pairwise(item for part in iterate_code(code) for item in dis.get_instructions(part)):
+        if first.opname in ("LOAD_GLOBAL", "LOAD_DEREF"):
+            names, type_count = [first.argval], type_count + (first.argval == "type")
+        else:
+            names = [*names, first.argval] if names and first.opname == "LOAD_ATTR" else []
+        type_count -= type_count > 0 and first.opname == "CALL" and second.argval == "__name__"
+        if second.opname == "IS_OP" and first.opname != "LOAD_CONST":
+            operands.append(names)
+    return type_count > 0, operands
 
 
-def has_exact_set_test(function: FunctionType) -> bool:
-    """Return whether function may test "type(value) is set", which a subclass cannot satisfy."""
-    for names in _list_identity_operands(code := function.__code__):
-        cells = {code.co_freevars[index]: value for index, value in read_cells(function).items()}
-        try:
-            value = ChainMap(cells, function.__globals__, vars(builtins))[names[0]]
-            value = reduce(getattr_static, names[1:], value)
-        except (AttributeError, LookupError):  # Only the call determines the operand.
-            return True
-        if value is set or value is frozenset or isdatadescriptor(value):
-            return True
-    return False
+def _can_be_set_type(function: FunctionType, names: list[str]) -> bool:
+    cells = {function.__code__.co_freevars[index]: value for index, value in read_cells(function).items()}
+    try:
+        value = ChainMap(cells, function.__globals__, vars(builtins))[names[0]]
+        value = reduce(getattr_static, names[1:], value)
+    except (AttributeError, LookupError):  # Only the call determines the operand.
+        return True
+    return value is set or value is frozenset or isdatadescriptor(value)
 
 
 def get_nan(is_numpy: bool) -> float:
@@ -157,7 +150,17 @@ class Substitutes:
         self._calls: dict[int, object] = {}
         """By the id of the value that each stands for."""
         self._layout_cost = 0
-        self.requires_exact_sets = self.has_set_subclass = False
+        self.has_set_subclass = self._gets_type = self._has_identity_test = False
+
+    @property
+    def requires_exact_sets(self) -> bool:
+        """Whether the code may test "type(value) is set", which a subclass cannot satisfy."""
+        return self._gets_type and self._has_identity_test
+
+    def record_function(self, function: FunctionType) -> None:
+        gets_type, operands = _read_identity_tests(function.__code__)
+        self._gets_type |= gets_type or ["set"] in operands or ["frozenset"] in operands
+        self._has_identity_test |= any(_can_be_set_type(function, names) for names in operands)
 
     def add_user_values(self, values: Iterable[Any]) -> None:
         self._pending += values

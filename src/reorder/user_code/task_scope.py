@@ -27,6 +27,8 @@ class TaskScope(MetaPathFinder, Loader):
         """The classes that have been reset for this task. The value tells whether one is complete."""
         self.loaded_objects: dict[bytes, Any] = {}
         """By their pickles."""
+        self.marker_indices: dict[object, int] = {}
+        """As in sentinels.sent_markers."""
         self.client_module_names: set[str] = set()
         """The user's modules that the client has imported. A node's file lacks the client's assignments."""
 

@@ -1,7 +1,7 @@
 """reorder.map: one launch with a task per Python object."""
 
 import typing
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, TypeVar, overload
 
 import numpy as np
@@ -11,6 +11,7 @@ from reorder.driver.frontend.faults import MAP_OPERATION
 from reorder.driver.frontend.result_collection import collect_results
 from reorder.driver.frontend.session import Session, get_session
 from reorder.driver.launch import Launch, OutputSpec
+from reorder.primitives.contexts import contextmanager
 from reorder.primitives.exceptions import break_reference_cycles, decode_exception, load_in_client
 from reorder.primitives.expressions import Literal
 from reorder.primitives.items import CaughtError, decode_result, encode_item, pack_items
@@ -20,6 +21,7 @@ from reorder.protocol.grid import encode_chunks
 from reorder.protocol.version import encode_dtype
 from reorder.user_code.item_pickling import load_item
 from reorder.user_code.reductions import PickledCall
+from reorder.user_code.sentinels import sent_markers
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -80,7 +82,9 @@ def map_items(
     side_effects: bool = False,
     returns_exceptions: bool = False,
 ) -> list[Result]:
-    kernel, packed_items = pack_items(function, items, returns_exceptions)
+    markers: dict[Any, Any] = {}
+    with _use_markers(markers):
+        kernel, packed_items = pack_items(function, items, returns_exceptions)
     pickled_items = [item.data for item in packed_items]
     if not pickled_items:
         return []
@@ -94,11 +98,21 @@ def map_items(
 
     pickled_results = collect_results(session, operation, run_launch)
     results: dict[int, Result] = {}
-    while pickled_results:  # Each pickle is freed once it is loaded.
-        index, results[index], states = decode_result(pickled_results.pop())
-        for generator, state in zip(packed_items[index].generators, states, strict=True):
-            generator.__setstate__(state)
+    with _use_markers(markers):
+        while pickled_results:  # Each pickle is freed once it is loaded.
+            index, results[index], states = decode_result(pickled_results.pop())
+            for generator, state in zip(packed_items[index].generators, states, strict=True):
+                generator.__setstate__(state)
     return [results[index] for index in range(len(pickled_items))]
+
+
+@contextmanager
+def _use_markers(markers: dict[Any, Any]) -> Iterator[None]:
+    token = sent_markers.set(markers)
+    try:
+        yield
+    finally:
+        sent_markers.reset(token)
 
 
 def _upload_items(launch: Launch, kernel: Payload, pickled_items: list[bytes]) -> list[Operand]:
