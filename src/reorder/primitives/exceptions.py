@@ -382,7 +382,7 @@ class ClassPreservingUnpickler(pickle.Unpickler):
             return value
         return lambda cls, state: cls if cls in self._known_classes else value(cls, state)
 
-    def persistent_load(self, is_numpy: bool) -> float:
+    def persistent_load(self, is_numpy: Any) -> Any:
         """Only the NaN constants of a result have persistent ids."""
         return get_nan(is_numpy)
 

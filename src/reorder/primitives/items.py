@@ -142,7 +142,7 @@ def encode_result(result: object) -> bytes:
 
 
 @cache
-def _add_nan_references(pickler_type: type[ResultPickler]) -> type[ResultPickler]:
+def _add_nan_references(pickler_type: Any) -> type[ResultPickler]:
     """Return a subclass that keeps the identity of np.nan and math.nan, at the cost of a call per object."""
 
     def identify_nan(_: object, value: object) -> bool | None:
@@ -151,7 +151,7 @@ def _add_nan_references(pickler_type: type[ResultPickler]) -> type[ResultPickler
     return type(pickler_type.__name__, (pickler_type,), {"persistent_id": identify_nan})
 
 
-def _encode_with_pickler(pickler_type: type[ResultPickler], result: object) -> bytes:
+def _encode_with_pickler(pickler_type: Any, result: object) -> bytes:
     buffers: list[memoryview] = []
 
     def is_in_band(buffer: pickle.PickleBuffer) -> bool:

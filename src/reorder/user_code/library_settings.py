@@ -261,6 +261,7 @@ class LibrarySettings:
         """The options between tasks, of the imported libraries that are not context-local."""
         self._pending_changes: dict[str, bytes] = {}
         """The client's changes for libraries that the running task has not imported so far."""
+        self._search_path: list[str] = []
         self.accept_setup()
 
     def apply_settings(self, changes: dict[str, bytes]) -> None:
@@ -280,7 +281,7 @@ class LibrarySettings:
             self._apply_pending_changes()
 
     def accept_setup(self) -> None:
-        self._search_path: list[str] = list(sys.path)
+        self._search_path = list(sys.path)
         self._recursion_limit, self._log_handlers = sys.getrecursionlimit(), list(logging.root.handlers)
         self._take_snapshots({})
 

@@ -22,6 +22,7 @@ import numpy as np
 
 from reorder.user_code.cache_entries import list_plain_data
 from reorder.user_code.code_facts import read_cells
+from reorder.user_code.deferral import _get_span
 from reorder.user_code.object_graph import SCALAR_TYPES
 from reorder.user_code.reductions import PickledCall
 from reorder.user_code.set_layout import create_frozenset, fill_in_order
@@ -111,15 +112,19 @@ class _PickledSet:
 @lru_cache(maxsize=4096)
 def _read_identity_tests(code: CodeType) -> tuple[bool, list[list[str]]]:
     """Return whether code gets a type, and the dotted name right of each "is", or [] for another operand."""
-    operands, names, type_count = [], list[str](), 0  # The calls of type, except type(value).__name__.
-    for first, second in pairwise(item for part in iterate_code(code) for item in dis.get_instructions(part)):
+    operands, names, type_count = [], list[str](), 0  # Of the calls of type that are not for a message.
+    items = [item for part in iterate_code(code) for item in dis.get_instructions(part)]
+    raises = [_get_span(item) for item in items if item.opname == "RAISE_VARARGS"]
+    for first, second in pairwise(items):
         if first.opname in ("LOAD_GLOBAL", "LOAD_DEREF"):
-            names, type_count = [first.argval], type_count + (first.argval == "type")
+            names = [first.argval]
         else:
             names = [*names, first.argval] if names and first.opname == "LOAD_ATTR" else []
-        type_count -= type_count > 0 and first.opname == "CALL" and second.argval == "__name__"
         if second.opname == "IS_OP" and first.opname != "LOAD_CONST":
             operands.append(names)
+        elif not any(start <= _get_span(first)[0] < end for start, end in raises):
+            is_name = type_count > 0 and first.opname == "CALL" and second.argval == "__name__"
+            type_count += (names == ["type"]) - is_name
     return type_count > 0, operands
 
 
