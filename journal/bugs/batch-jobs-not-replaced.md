@@ -6,6 +6,7 @@
   | Symptom | Cause | Fix |
   | --- | --- | --- |
   | `slurm_failing_squeue_prevents_replacement`, `slurm_completing_job_raises_node_lost_error` | Only a report with a final or running state replaced a dead job, and clients did not wait for an exiting one | A minute without members replaces it, whatever the listing says. Clients wait until then |
+  | Each preemption with a warning signal lowered the target by one | The nodes drain and exit with 0, so Slurm 22.05 reports `COMPLETED` | `PreemptTime` tells such a job from one that `reorder drain` has ended |
   | `pbs_moved_job_hangs_connect` | State M stays after the job's end | Substate 92 is the end. Each state of the manuals has a row in `job_states.py`, and an unknown one counts as running |
   | `scale_to_one_queued_job_can_never_commit` | The remaining job had been sized for a higher target | `scale` replaces jobs that have fewer than `replicas` nodes in total |
   | `long_launch_is_cancelled_although_tasks_finish` | The count of finished tasks restarts in each epoch | Progress is a block that has finished in no earlier epoch |

@@ -426,3 +426,20 @@ def test_new_controller_finds_the_job_of_an_unanswered_submission(site):
     site.release_commands()
     site.advance_clock(10)
     assert [job.job_id for job in site.controller._table.jobs] == list(site.reports) == ["1", "2", "3"]
+
+
+def test_replacements_are_tried_for_as_long_as_the_expiring_jobs_run(site):
+    def get_queued_ids():
+        return [job_id for job_id, report in site.reports.items() if report.phase == Phase.QUEUED]
+
+    site.advance_clock(0.76 * WALLTIME)
+    for _ in range(30):  # For 5 minutes, each new job fails at its start.
+        for job_id in get_queued_ids():
+            site.stop_job(job_id, FAILED)
+        site.advance_clock(10)
+    assert len(site.reports) <= 2 + 6 + 2 * 5
+    site.advance_clock(70)
+    for job_id in (job_ids := get_queued_ids()):
+        site.start_job(job_id)
+    site.advance_clock(10)
+    assert site.get_member_job_ids() == set(job_ids) and len(job_ids) == 2

@@ -134,6 +134,13 @@ def test_job_that_runs_in_another_cluster_of_a_federation_has_not_ended(monkeypa
     assert "--sibling" in commands[1]
 
 
+def test_job_that_completes_after_the_signal_of_its_preemption_has_failed(monkeypatch):
+    listing = "".join(f"{number}|COMPLETED|0:10|1:00:00|None\n" for number in (1, 2))
+    set_outputs(monkeypatch, (0, listing, ""), (0, "1        2027-01-10T14:15:04 \n2        N/A \n", ""))
+    reports = SlurmScheduler().list_jobs(["1", "2"])
+    assert (reports["1"].has_failed, reports["2"].has_failed) == (True, False)
+
+
 def test_pbs_job_is_followed_to_the_server_to_which_it_has_moved(monkeypatch):
     history = "".join(f"Job Id: {number}.server\n    job_state = M\n\n" for number in (1, 2))
     moved_output = (35, "Job Id: 1.server\n    job_state = R\n", "qstat: 2.server Job has finished\n")

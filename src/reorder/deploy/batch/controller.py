@@ -202,7 +202,7 @@ class JobController:
         if now >= self._next_cancellation_time:
             self._cancel_stuck_jobs(status, now)
             self._cancel_excess_jobs()
-        if now >= self._next_submission_time:
+        if now >= max(self._next_submission_time, self._tracker.retry_time):
             self._request_missing_jobs()
         self._run_commands(status)
 
@@ -264,8 +264,8 @@ class JobController:
                 f"interface, and the output in {self._template.request.log_directory}: {describe_jobs(jobs)}"
             )
         for job in jobs:
-            if job.join_time is None and not job.is_expiring and not self._tracker.admit_replacement(now):
-                self._tracker.lower_target()
+            if job.join_time is None and not job.is_expiring:
+                self._tracker.handle_failure(now)
             job.is_expiring = True
             job.request_cancellation()
 

@@ -207,7 +207,16 @@ class SlurmScheduler(Scheduler):
         if revoked_ids := {key for key in job_ids if key in reports and reports[key].state == "REVOKED"}:
             sibling_reports = self._run_squeue("--sibling")
             reports |= {key: sibling_reports[key] for key in revoked_ids & sibling_reports.keys()}
+        if completed_ids := {key for key in job_ids if key in reports and reports[key].state == "COMPLETED"}:
+            for key in completed_ids & self._find_preempted_jobs():
+                reports[key] = reports[key]._replace(reason="Preempted", has_failed=True)
         return reports
+
+    def _find_preempted_jobs(self) -> set[str]:
+        """A job whose nodes drain at the signal of its preemption exits with 0, and is COMPLETED."""
+        options = ["--me", "--all", "--states=completed", "--noheader", "--Format=JobID,PreemptTime"]
+        output = get_output(run_command(["squeue", *self._cluster_options, *options]))
+        return set(re.findall(r"^(\d+) +.*\d", output, re.MULTILINE))
 
     def _run_squeue(self, *cluster_options: str) -> dict[str, JobReport]:
         # With --jobs, squeue fails if it has forgotten the only job.

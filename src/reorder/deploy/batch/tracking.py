@@ -31,6 +31,8 @@ class JobTracker:
         self.is_listing_due = True
         self.start_delay = 0.0
         """The longest time from submission to join among the jobs that serve."""
+        self.retry_time = -inf
+        """No job is submitted before it, because too many have failed."""
         self._failure_times: deque[float] = deque()
         self._failure_count = 0
         """Since a job last joined."""
@@ -82,7 +84,7 @@ class JobTracker:
         job.shortage_time = job.shortage_time or now
         is_overdue = now - job.shortage_time > self._rejoin_timeout
         if is_overdue and job.awaited_node_count and not job.is_expiring:
-            job.is_expiring = self.admit_replacement(now)  # Otherwise it stays until its wall time nears.
+            job.is_expiring = self._admit_replacement(now)  # Otherwise it stays until its wall time nears.
         job.awaited_node_count = 0 if is_overdue else job.node_count - member_count
 
     def _handle_absence(self, job: Job, now: float) -> None:
@@ -96,8 +98,8 @@ class JobTracker:
         is_failing = job.phase == Phase.FAILING or (job.phase == Phase.STARTING and job.is_exiting)
         if is_failing and not job.is_expiring and now - job.absence_time > self._rejoin_timeout:
             job.is_expiring = True
-            if job.join_time is None and not self.admit_replacement(now):
-                self.lower_target()
+            if job.join_time is None:
+                self.handle_failure(now)
 
     def apply_listing(self, jobs: Sequence[Job], reports: Mapping[str, JobReport], now: float) -> list[Job]:
         """Return the jobs that ended unexpectedly."""
@@ -161,10 +163,21 @@ class JobTracker:
             with suppress(OSError):
                 path = self._request.log_directory / f"reorder-{get_job_key(job.job_id)}.out"
                 job.log_tail = "\n".join(path.read_text(errors="replace").splitlines()[-LOG_LINE_COUNT:])
-        if was_counted and not (report.has_failed and self.admit_replacement(now)):
-            self.lower_target()
+        if was_counted and report.has_failed:
+            self.handle_failure(now)
+        elif was_counted:
+            self._lower_target()
 
-    def admit_replacement(self, now: float) -> bool:
+    def handle_failure(self, now: float) -> None:
+        """After too many failures, give up on the job, unless a serving job needs it as its replacement."""
+        if self._admit_replacement(now):
+            return
+        if self._table.target_job_count > len(self._table.select_jobs(Phase.SERVING)):
+            self._lower_target()
+        else:
+            self.retry_time = now + self._rejoin_timeout
+
+    def _admit_replacement(self, now: float) -> bool:
         """Count a failed job, and return whether another one may succeed."""
         self._failure_count += 1
         self._failure_times.append(now)
@@ -175,8 +188,8 @@ class JobTracker:
 
     def reset_failures(self) -> None:
         self._failure_times.clear()
-        self._failure_count = 0
+        self._failure_count, self.retry_time = 0, -inf
 
-    def lower_target(self) -> None:
+    def _lower_target(self) -> None:
         self._table.target_job_count = max(0, self._table.target_job_count - 1)
         self._table.adaptive_limits = None
