@@ -8,7 +8,7 @@
 - **Fix:** A stored or inherited integer dtype without packing must hold the value exactly; a dtype that the program requests
   still rounds. Only unpacked numbers may be explicit fill values.
 - **Failed attempts:** Every dtype of an opened variable counted as inherited, also one that the program had assigned.
-- **Limit:** Rasters still round, because resampling an integer raster is ordinary.
+- **Limit:** Rasters still rounded, [until later](unchecked-raster-fractions-and-packing-codecs.md).
 - **Cost:** Floating-point values for such a variable are compared one by one, not by their extremes.
 - **Test:** `tests/integration/test_stored_values.py`: `test_update_that_would_decode_differently_is_refused`,
   `test_fractions_are_rounded_only_to_a_requested_integer_dtype`.

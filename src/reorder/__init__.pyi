@@ -16,7 +16,6 @@ from .array.core.creation import ones as ones
 from .array.core.creation import ones_like as ones_like
 from .array.core.creation import zeros as zeros
 from .array.core.creation import zeros_like as zeros_like
-from .array.indexing.storing import store as store
 from .array.indexing.subscripts import take as take
 from .array.indexing.top_k import argtopk as argtopk
 from .array.indexing.top_k import topk as topk
@@ -55,6 +54,7 @@ from .errors import RemoteTaskError as RemoteTaskError
 from .errors import ScratchError as ScratchError
 from .errors import SourceChangedError as SourceChangedError
 from .errors import UnrepeatableResultError as UnrepeatableResultError
+from .files.storing import store as store
 from .files.zarr_arrays import from_zarr as from_zarr
 from .files.zarr_arrays import to_zarr as to_zarr
 from .read_only.client import ReadOnlyClient as ReadOnlyClient

@@ -1,16 +1,20 @@
 """Keeps the values of the live arrays that read a file, before a write changes that file."""
 
+import gc
 from collections.abc import Collection
 from math import prod
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
+from reorder.array.core.array import Array
 from reorder.array.core.chunking import normalize_chunks
+from reorder.array.core.lowering import create_array, store_expression
+from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.redistribution import store_tiles
 from reorder.array.core.views import StridedView, get_unit_steps, get_view_tiles, select_region_expression
 from reorder.driver.frontend.session import Session
-from reorder.driver.launch import Launch, Register, Value
+from reorder.driver.launch import Register, Value
 from reorder.errors import ClusterMemoryError, CorruptSourceError, SourceChangedError
 from reorder.files.file_series import FileSeries, isolate_files
 from reorder.files.object_store.credentials import pack_source
@@ -20,12 +24,13 @@ from reorder.primitives.expressions import (
     Expression,
     Overlay,
     Source,
-    Stored,
+    get_nbytes,
     iterate_leaves,
     replace_sources,
 )
 from reorder.primitives.payload import Payload
 from reorder.protocol.grid import (
+    Grid,
     Region,
     get_region_shape,
     intersect_regions,
@@ -53,6 +58,9 @@ def materialize_dependents(
     The caller must commit the session before it changes them.
     """
     rewriter = _Rewriter(FileChanges(replaced_paths, sorted(changed_files)))
+    byte_count = sum(rewriter.count_bytes(item.value) for item in session.get_registers() if item.value)
+    if byte_count and byte_count > session.get_free_bytes():
+        gc.collect()  # A reference cycle, such as that of a traceback, may hold an array that was deleted.
     values = [(register, register.value) for register in session.get_registers() if register.value]
     # A smaller array can then share the patch of a larger one.
     for register, value in sorted(values, key=lambda item: -prod(item[1].expression.shape)):
@@ -61,57 +69,92 @@ def materialize_dependents(
                 rewriter.protect_register(session, register, value)
             except SourceChangedError:
                 # A patch is a box, which may hold a changed file that the array does not read.
-                with session.begin_launch("materialize", wait=True) as launch:
-                    launch.assign(register, store_tiles(launch, value.expression, value.tiles))
+                _store_value(session, register, value)
         except SourceChangedError:
             # The array is already unreadable, and will report that when it is used.
             continue
         except (CorruptSourceError, ClusterMemoryError) as error:
             error.add_note(
-                f"The array from {value.origin.filename}:{value.origin.lineno} reads files that this write "
-                "changes, so they must be loaded first. Delete that array, or write to another path. "
+                f"The array from {value.origin.label} reads files that this write changes, so they must be "
+                "loaded first. Delete that array, connect with scratch=, or write to another path. "
                 "If only the latest fault keeps it, call ro.get_fault().release()."
             )
             raise
+
+
+def _store_value(session: Session, register: Register, value: Value) -> None:
+    with session.begin_launch("materialize", wait=True) as launch:
+        launch.assign(register, store_expression(launch, value.expression, value.tiles))
+
+
+class _Reads(NamedTuple):
+    """What one value reads of the sources that a write affects. The keys are their payloads."""
+
+    value: Value
+    leaves: dict[bytes, Source]
+    effects: dict[bytes, _Effect]
+    regions: dict[bytes, Region]
 
 
 class _Rewriter:
     def __init__(self, changes: FileChanges) -> None:
         self._changes = changes
         self._effects: dict[bytes, _Effect | None] = {}
-        self._patches: dict[tuple[bytes, Region], Stored] = {}
+        self._patches: dict[tuple[bytes, Region], Expression] = {}
         self._divided_series: dict[bytes, Expression | None] = {}
 
-    def protect_register(self, session: Session, register: Register, value: Value) -> None:
+    def _find_reads(self, value: Value) -> _Reads:
         value = replace(value, expression=replace_sources(value.expression, self._isolate_changed_files))
         leaves = {leaf.source.data: leaf for leaf in iterate_leaves(value.expression) if type(leaf) is Source}
         for data in leaves.keys() - self._effects.keys():
             self._effects[data] = self._find_effect(leaves[data])
         effects = {data: effect for data in leaves if (effect := self._effects[data])}
-        if not effects:
-            return
-        regions = _find_changed_reads(value.expression, effects)
-        patch_bytes = sum(
-            prod(get_region_shape(region)) * leaves[data].dtype.itemsize
-            for data, region in regions.items()
+        return _Reads(
+            value, leaves, effects, _find_changed_reads(value.expression, effects) if effects else {}
+        )
+
+    def _count_patch_bytes(self, reads: _Reads) -> int:
+        return sum(
+            prod(get_region_shape(region)) * reads.leaves[data].dtype.itemsize
+            for data, region in reads.regions.items()
             if (data, region) not in self._patches
         )
-        patches = dict(self._patches)
+
+    def count_bytes(self, value: Value) -> int:
+        """Return the size of what protect_register would store."""
+        return min(self._count_patch_bytes(self._find_reads(value)), get_nbytes(value.expression))
+
+    def protect_register(self, session: Session, register: Register, value: Value) -> None:
+        value, leaves, effects, regions = reads = self._find_reads(value)
+        if not effects:
+            return
+        if (patch_bytes := self._count_patch_bytes(reads)) >= get_nbytes(value.expression):
+            _store_value(session, register, value)
+            if type(value.expression) is Source and regions and register.value is not None:
+                self._patches[next(iter(regions.items()))] = register.value.expression
+            return
+        missing_patches = {
+            (data, region): _select_patch(leaves[data], region, value)
+            for data, region in regions.items()
+            if (data, region) not in self._patches
+        }
+        arrays = {}
+        if session.scratch.is_enabled and not MaterializationPolicy(session).can_store(patch_bytes):
+            # A launch writes only one result to scratch.
+            arrays = {key: _store_patch(session, *patch) for key, patch in missing_patches.items()}
+        patches = self._patches | {key: array.get_expression() for key, array in arrays.items()}
         with session.begin_launch("materialize", wait=bool(regions)) as launch:
-            if patch_bytes >= prod(value.expression.shape) * value.expression.dtype.itemsize:
-                expression: Expression = store_tiles(launch, value.expression, value.tiles)
-                if type(value.expression) is Source and isinstance(expression, Stored) and regions:
-                    patches[next(iter(regions.items()))] = expression
-            else:
-                replacements: dict[bytes, Expression] = {}
-                for data, effect in effects.items():
-                    replacements[data] = leaf = replace(leaves[data], source=effect.payload)
-                    if (region := regions.get(data)) is not None:
-                        if (data, region) not in patches:
-                            patches[data, region] = _store_patch(launch, leaves[data], region, value)
-                        replacements[data] = _apply_patch(leaf, patches[data, region], region, effect)
-                expression = _replace_sources(value.expression, replacements, {})
-            launch.assign(register, expression)
+            patches |= {
+                key: store_tiles(launch, *patch)
+                for key, patch in missing_patches.items()
+                if key not in arrays
+            }
+            replacements: dict[bytes, Expression] = {}
+            for data, effect in effects.items():
+                replacements[data] = leaf = replace(leaves[data], source=effect.payload)
+                if (region := regions.get(data)) is not None:
+                    replacements[data] = _apply_patch(leaf, patches[data, region], region, effect)
+            launch.assign(register, _replace_sources(value.expression, replacements, {}))
         self._patches = patches
 
     def _isolate_changed_files(self, leaf: Source) -> Expression:
@@ -177,17 +220,22 @@ def _hides_change(node: Expression, child: Expression, region: Region, effects: 
     )
 
 
-def _store_patch(launch: Launch, leaf: Source, region: Region, value: Value) -> Stored:
+def _select_patch(leaf: Source, region: Region, value: Value) -> tuple[Expression, Grid]:
     shape = get_region_shape(region)
     if value.expression.shape == leaf.shape:
         view = StridedView(shape, tuple(start for start, _ in region), get_unit_steps(len(shape)))
         tiles = get_view_tiles(value.tiles, view)
     else:
         tiles = normalize_chunks("auto", shape, leaf.dtype)
-    return store_tiles(launch, select_region_expression(leaf, region), tiles)
+    return select_region_expression(leaf, region), tiles
 
 
-def _apply_patch(leaf: Source, patch: Stored, region: Region, effect: _Effect) -> Expression:
+def _store_patch(session: Session, expression: Expression, tiles: Grid) -> Array:
+    with session.begin_launch("materialize", wait=True) as launch:
+        return create_array(launch, store_expression(launch, expression, tiles), tiles)
+
+
+def _apply_patch(leaf: Source, patch: Expression, region: Region, effect: _Effect) -> Expression:
     """An Overlay names leaf once. Margins name it twice per axis, which successive writes would multiply."""
     if not effect.is_readable:
         return surround_patch(patch, region, leaf, make_full_region(leaf.shape))

@@ -1,0 +1,12 @@
+# An overwrite kept the old chunks that a listing omitted
+
+- **Found by:** [a test on SeaweedFS](../measurements/review-of-listings.md).
+- **Symptom:** Old values appeared where the new array has only the fill value, or the write raised `FileExistsError`.
+- **Cause:** A replacement removed only listed objects, and took any difference of its two listings for another writer.
+- **Fix:** On S3 it also deletes the key of every chunk that the new arrays leave absent, up to 1,048,576 chunks per array. An
+  object that only the second listing lacks is requested.
+- **Failed attempts:** An object that only the first listing lacks still raises, and nothing changes. Its `LastModified` cannot
+  show that it is old, because S3 dates an object by the beginning of its upload. Unlisted objects outside the new arrays cannot
+  be named, and remain.
+- **Cost:** One batched deletion per 1,000 absent chunks, and as many delete markers in a versioned bucket.
+- **Test:** `test_overwrite_removes_a_chunk_that_the_listing_omits`, `test_overwrite_succeeds_if_only_one_listing_omits_a_chunk`.
