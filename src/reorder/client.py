@@ -7,7 +7,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Mapping
-from contextlib import ExitStack
+from contextlib import AbstractContextManager, ExitStack, nullcontext
 from functools import cached_property, partial, reduce
 from pathlib import Path
 from types import TracebackType
@@ -28,6 +28,7 @@ from reorder.deploy.batch.client_checks import (
     is_unscaled_batch_cluster,
     wait_for_batch_nodes,
 )
+from reorder.deploy.checkpointing import write_after_exit
 from reorder.deploy.local import LocalCluster
 from reorder.driver.backend import ThreadBackend
 from reorder.driver.frontend import faults
@@ -50,7 +51,7 @@ from reorder.driver.launch import Register
 from reorder.driver.runahead.controller import RunaheadController
 from reorder.driver.settings import Mode, Settings
 from reorder.errors import SHUTDOWN_MESSAGE, ClusterError
-from reorder.files.checkpoints.restoring import plan_hold_release, release_unused_holds
+from reorder.files.checkpoints.restoring import plan_hold_release, plan_hold_update
 from reorder.files.scratch_location import get_scratch_prefix, open_scratch
 from reorder.files.selections import make_arrays_durable, prepare_publication, publish_values
 from reorder.notebook.cleanup import install_cell_cleanup
@@ -136,6 +137,7 @@ class Client:
                 self.cluster = resources.enter_context(LocalCluster())
                 address = self.cluster.address
             self.address = os.path.expanduser(address)
+            self._absolute_address = os.path.realpath(self.address)
             self._connection = read_connection_file(Path(self.address))
             self._resources = resources
             if is_unscaled_batch_cluster(self.address):
@@ -165,7 +167,8 @@ class Client:
 
     def _attach(self) -> Session:
         scratch_store = open_scratch(self._settings, self._connection)
-        wait_for_batch_nodes(self.address, self._connection, node_count=None)
+        if not (is_standby := self._driver_prefix.startswith(STANDBY_DRIVER_PREFIX)):
+            wait_for_batch_nodes(self.address, self._connection, node_count=None)
         with ExitStack() as resources:
             backend, session = self._open_session(resources)
             resources.callback(session.close)
@@ -182,13 +185,17 @@ class Client:
             if self._settings.runahead:
                 session.runahead = RunaheadController(session)
             resources.callback(install_cell_cleanup(session))
-            self._variable_names = importlib.import_module("reorder.xarray.variable_names").VariableNames(
-                session, VariableDirectory(self.address, self._connection), is_recording=self.cluster is None
-            )
-            resources.callback(self._variable_names.close)
+            if not is_standby:
+                directory = VariableDirectory(self.address, self._connection)
+                self._variable_names = importlib.import_module("reorder.xarray.variable_names").VariableNames(
+                    session, directory, is_recording=self.cluster is None
+                )
+                resources.callback(self._variable_names.close)
             if self._connection.checkpoint is not None:
                 module = importlib.import_module("reorder.xarray.automatic_checkpoints")
-                self._checkpointer = module.Checkpointer(session, self.address, self._connection)
+                self._checkpointer = module.Checkpointer(
+                    session, self._absolute_address, self._connection, is_standby
+                )
                 resources.callback(self._checkpointer.stop_thread)
             self._resources.enter_context(resources.pop_all())
         with (
@@ -276,14 +283,16 @@ class Client:
         self.session.check_open()
         with self.session.lock:
             self.session.raise_thread_error()
-            if durable and self._checkpointer and has_job_storage(self.session):
-                self._checkpointer.write_live_arrays()
-            elif durable:
+            writes_checkpoint = durable and self._checkpointer and has_job_storage(self.session)
+            if durable and not writes_checkpoint:
                 check_durable_storage(self.session)
                 make_arrays_durable(self.session, allow_references)
             else:
                 self.session.sync(allow_references=allow_references)
-            release_unused_holds(self.session)
+            update_holds = plan_hold_update(self.session)
+        update_holds()
+        if writes_checkpoint:
+            self._checkpointer.write_live_arrays()
 
     def register_setup(self, function: Callable[[], object]) -> None:
         """Sync, and call function here and once in each executor, including later ones, before later tasks.
@@ -359,12 +368,12 @@ class Client:
         """
         if not isinstance(name, str):
             raise TypeError(f"name must be a str, not {type(name).__name__}")
-        self._publish_value(name, array, allow_references)
-        self._write_due_checkpoint()
+        with self._track_publication(name):
+            self._publish_value(name, array, allow_references)
 
-    def _write_due_checkpoint(self) -> None:
-        if self._checkpointer is not None:
-            self._checkpointer.write_if_due()
+    def _track_publication(self, name: str) -> AbstractContextManager[None]:
+        self.session.check_open()
+        return nullcontext() if self._checkpointer is None else self._checkpointer.track_publication(name)
 
     def _publish_value(self, name: str, array: Any, allow_references: bool) -> None:
         if isinstance(array, Array):
@@ -388,15 +397,15 @@ class Client:
     def get_published(self, name: str) -> Any:
         """Return a copy-on-write copy of what was published as name."""
         if self.session and self._checkpointer is not None:
-            self._checkpointer.restore_lost_names()
+            self._checkpointer.restore_lost_name(name)
         return importlib.import_module("reorder.xarray.publishing").get_published(self.session, name)
 
     def get_published_names(self) -> list[str]:
         return self.session.get_published_names()
 
     def unpublish(self, name: str) -> None:
-        self.session.unpublish(name)
-        self._write_due_checkpoint()
+        with self._track_publication(name):
+            self.session.unpublish(name)
 
     def checkpoint(
         self,
@@ -451,7 +460,10 @@ class Client:
         return variables
 
     def close(self) -> None:
-        """Sync and disconnect. Published arrays stay, and after sync(durable=True) all live arrays do."""
+        """Sync and disconnect. Published arrays stay, and after sync(durable=True) all live arrays do.
+
+        On a cluster with checkpoint=url, raise ClusterError if the last published values cannot be written.
+        """
         if self._session is not None:
             self._variable_names.record_names()  # The hook does not run after this cell.
         self._close(wait=True, keep_arrays=False)
@@ -462,18 +474,42 @@ class Client:
             with self._resources:
                 self._is_closed = True
                 if self._session is not None:
-                    if wait and self._checkpointer is not None:
-                        self._checkpointer.close()
-                    elif self._checkpointer is not None:
-                        self._checkpointer.stop_thread()
-                    release_holds = plan_hold_release(self._session, keep_arrays, self.cluster is not None)
-                    self._session.close(wait, keep_arrays and self.cluster is None)
-                    release_holds()
+                    self._close_session(self._session, wait, keep_arrays)
+
+    def _close_session(self, session: Session, wait: bool, keep_arrays: bool) -> None:
+        """An error of the program takes precedence over that of the checkpoint."""
+        checkpoint_error = None
+        if self._checkpointer is not None:
+            try:
+                self._checkpointer.close() if wait else self._checkpointer.stop_thread()
+            except ClusterError as error:
+                checkpoint_error = error
+        release_holds = plan_hold_release(session, keep_arrays, self.cluster is not None)
+        try:
+            session.close(wait, keep_arrays and self.cluster is None)
+        except Exception as error:
+            if checkpoint_error is not None:
+                error.add_note(str(checkpoint_error))
+            raise
+        release_holds()
+        if checkpoint_error is not None:
+            raise checkpoint_error
 
     def _close_at_exit(self) -> None:
         if self._session is not None:
             self._session.postpone_drops()
-        close_at_exit(self._close)
+        close_at_exit(self._close_for_exit)
+
+    def _close_for_exit(self, wait: bool, keep_arrays: bool) -> None:
+        with ExitStack() as later_steps:
+            if (checkpointer := self._checkpointer) is not None and os.getpid() == self._pid:
+                if wait and checkpointer.has_pending_names():
+                    series, address = checkpointer.series, self._absolute_address
+                    later_steps.callback(
+                        write_after_exit, address, series.publication_time, series.unacknowledged_digests
+                    )
+                checkpointer.stop_thread()
+            self._close(wait, keep_arrays)
 
     def __enter__(self) -> Self:
         self._owning_blocks.append(not self._is_reused)

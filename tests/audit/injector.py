@@ -220,7 +220,11 @@ class Injector:
         self.driver.kill()
         checkpoint_time = self.find_checkpoint_time() if allocation.ending == "crash" else time.time()
         self.save_logs()
-        allocation.close()
+        try:
+            allocation.close()
+        except ro.ClusterError as error:  # It cannot confirm the final checkpoint without its servers.
+            if allocation.ending.startswith("close") or "coordinators had stopped" not in str(error):
+                raise
         self.history.write_event("allocation", checkpoint_time=checkpoint_time)
         allocation.start_allocation(self.random.randint(2, 4))
         self.driver.arguments.append(f"--address={allocation.address}")

@@ -16,11 +16,11 @@ from reorder.driver.core.refill import Refiller, RefillSource
 from reorder.driver.frontend.scratch_collector import ScratchCollector
 from reorder.executor.library_state import LibraryState
 from reorder.executor.user_tasks import UserTaskMonitor
-from reorder.files.checkpoints import cluster_records
 from reorder.files.checkpoints.writing import CheckpointWrite
 from reorder.read_only import published_values
 from reorder.user_code import classification
 from reorder.user_code.process_state import ProcessState
+from reorder.xarray import checkpoint_resumption
 
 VARIABLE_NAME = "AUDIT_PLANTED_BUG"
 
@@ -68,18 +68,19 @@ def ignore_wall_time():
 
 
 def resume_oldest_checkpoint():
-    def find_oldest_number(store):
-        return min(cluster_records.read_catalog(store).checkpoint_numbers, default=None)
+    def find_oldest_number(store, catalog):
+        return min(catalog.checkpoint_numbers, default=None)
 
-    return patch.object(cluster_records, "find_resumable_number", find_oldest_number)
+    return patch.object(checkpoint_resumption, "find_automatic_number", find_oldest_number)
 
 
 def keep_one_array_of_the_previous_checkpoint():
-    def write_other_objects(write, arrays, unchanged_keys=()):
-        return write_objects(write, arrays, list(write._parents)[:1])
+    def write_other_objects(write, arrays):
+        stale_entries = {key: write._parents[key] for key in list(write._parents)[:1] if key in arrays}
+        return write_boxes(write, {**arrays, **stale_entries})
 
-    write_objects = CheckpointWrite.write_objects
-    return patch.object(CheckpointWrite, "write_objects", write_other_objects)
+    write_boxes = CheckpointWrite.write_boxes
+    return patch.object(CheckpointWrite, "write_boxes", write_other_objects)
 
 
 def skip_refill():

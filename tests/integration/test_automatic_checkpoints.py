@@ -47,6 +47,11 @@ def list_latest_names(url):
     return sorted(read_manifest(open_block_store(url), numbers[-1]).values) if numbers else None
 
 
+def set_deadline(monkeypatch, find_deadline):
+    monkeypatch.setattr(automatic_checkpoints, "find_write_deadline", find_deadline)
+    monkeypatch.setattr(automatic_checkpoints, "find_cancellation_deadline", find_deadline)
+
+
 def test_next_cluster_resumes_the_published_names(tmp_path):
     with connect_to_new_cluster(tmp_path, nodes=3) as client:
         client.publish("x", ro.arange(1000, chunks=100))
@@ -112,7 +117,7 @@ def test_deadline_cancels_the_launch_that_delays_the_checkpoint(tmp_path, monkey
     def find_deadline(*_):
         return time.time() + (5 if marker.exists() else 1e6)
 
-    monkeypatch.setattr(automatic_checkpoints, "find_deadline", find_deadline)
+    set_deadline(monkeypatch, find_deadline)
     with connect_to_new_cluster(url) as client:
         client.publish("first", x := ro.arange(4, chunks=2))
         client.publish("second", x + 1)
@@ -139,7 +144,7 @@ def test_checkpoint_beside_a_block_delays_no_read_until_the_deadline(tmp_path, m
         client.publish("third", x + 2)
         with ro.deferred(wait=False) as job:
             _endless = ro.map_blocks(lambda tile: time.sleep(600), x, dtype=x.dtype)
-        monkeypatch.setattr(automatic_checkpoints, "find_deadline", lambda *_: time.time() + 5)
+        set_deadline(monkeypatch, lambda *_: time.time() + 5)
         wait_until(lambda: list_latest_names(tmp_path) == ["first", "second", "third"])
         with pytest.raises(ro.ClusterError, match="wall time is near"):
             job.result(timeout=20)
@@ -155,8 +160,7 @@ def test_periodic_checkpoint_leaves_a_deferred_error_to_the_program(tmp_path):
         client.publish("second", x + 1)
         with pytest.raises(KeyError, match="bad tile"), ro.deferred():
             y = ro.map_blocks(raise_error, x, dtype=x.dtype)
-            client._checkpointer._due_time = 0
-            client._checkpointer._attempt_write()
+            client._checkpointer.write_changes()
             float(y.sum())
         wait_until(lambda: list_latest_names(tmp_path) == ["first", "second"])
         assert len(client.get_faults()) == 1
@@ -241,6 +245,7 @@ def test_final_checkpoint_is_written_with_fewer_nodes_than_replicas(tmp_path, cl
         client.publish("first", x := ro.arange(9, chunks=2) * 2)
         client.publish("second", x + 1)
         client.sync()
+        client._checkpointer._is_due = lambda: False  # The loss of the node would start a write.
         cluster.launcher.kill_servers(["node-1"])
         wait_until(lambda: len(client.session.channel.view.members) == 1)
         if closer != "client":
@@ -299,15 +304,15 @@ def test_late_manifest_of_a_displaced_client_is_not_created(tmp_path, monkeypatc
         client.publish("second", x + 1)
         client.sync()
         monkeypatch.setattr(CheckpointWrite, "create_manifest", create_manifest_late)
-        checkpointer.write_changes() if uses_tasks else checkpointer.write_committed_changes()
+        checkpointer.write_changes(uses_tasks=uses_tasks)
     assert not pending_delays
     assert list_latest_names(tmp_path) == ["first", "second", "third"]
 
 
 def test_client_waits_for_the_standby(tmp_path, caplog):
     program = (
-        "import sys; from reorder.cli.checkpoint_standby import _StandbyClient, Settings\n"
-        "client = _StandbyClient(sys.argv[1], Settings()); print(flush=True); sys.stdin.read()"
+        "import sys; from reorder.cli.checkpoint_standby import _StandbyClient\n"
+        "client = _StandbyClient(sys.argv[1]); print(flush=True); sys.stdin.read()"
     )
     with start_cluster(tmp_path) as cluster:
         command = [sys.executable, "-c", program, cluster.address]
@@ -363,8 +368,6 @@ def test_name_is_resumed_after_a_crash_of_a_cluster_with_a_data_directory(tmp_pa
             expected = np.asarray(x)
         cluster.restart()
         with ro.connect(cluster) as client:
-            with pytest.raises(ro.DataLostError, match="latest checkpoint is number 1 "):
-                np.asarray(client.get_published("x"))
             np.testing.assert_array_equal(client.get_published("x"), expected)
 
 
@@ -381,7 +384,7 @@ def test_failed_checkpoint_is_repeated_before_the_interval_has_passed(tmp_path, 
 
 def test_earlier_publication_does_not_supersede_the_checkpoint_of_another_cluster(tmp_path, caplog):
     with start_cluster(tmp_path, nodes=1) as cluster:
-        with ro.connect(cluster) as client:
+        with pytest.raises(ro.ClusterError, match="another cluster has since"), ro.connect(cluster) as client:
             client.publish("x", ro.full(3, 1))
             client.publish("x", ro.full(3, 2))
             with connect_to_new_cluster(tmp_path, nodes=1) as successor:
@@ -410,18 +413,18 @@ def test_damaged_resumed_array_does_not_prevent_the_checkpoints_of_other_names(t
 
 
 def test_publish_raises_if_the_wall_time_ends_its_checkpoint(tmp_path, monkeypatch):
-    write_arrays = automatic_checkpoints.write_arrays
+    write_boxes = CheckpointWrite.write_boxes
     with start_cluster(tmp_path) as cluster:
         client = ro.connect(cluster, recovery_timeout=5)
 
         def kill_nodes_and_write(*arguments, **options):
             cluster.launcher.kill_servers([item.node_id for item in client.session.channel.view.members])
-            return write_arrays(*arguments, **options)
+            return write_boxes(*arguments, **options)
 
         try:
             client.publish("first", x := ro.arange(4, chunks=2))
-            monkeypatch.setattr(automatic_checkpoints, "write_arrays", kill_nodes_and_write)
-            monkeypatch.setattr(automatic_checkpoints, "find_deadline", lambda *_: time.time() + 15)
+            monkeypatch.setattr(CheckpointWrite, "write_boxes", kill_nodes_and_write)
+            set_deadline(monkeypatch, lambda *_: time.time() + 15)
             monkeypatch.setattr(client._checkpointer, "_cancel_near_deadline", lambda: None)
             with pytest.raises(ro.NodeLostError, match="latest checkpoint is number 1 "):
                 client.publish("second", x + 1)

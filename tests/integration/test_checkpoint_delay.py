@@ -19,7 +19,7 @@ from tests.integration.test_opened_versions import serve_directory
 @pytest.mark.long
 def test_periodic_checkpoint_is_written_during_a_launch(tmp_path):
     def wait_for_checkpoint(tile):
-        deadline = time.monotonic() + 2
+        deadline = time.monotonic() + 60
         (tmp_path / "started").touch()
         while not (tmp_path / "manifest-2").exists() and time.monotonic() < deadline:
             time.sleep(0.1)

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import time
+from contextlib import ExitStack
 from functools import partial
 from math import inf
 from pathlib import Path
@@ -18,6 +19,7 @@ from reorder.coordinator.admin import drain_nodes, get_status
 from reorder.coordinator.shutdown import shut_down_cluster
 from reorder.deploy.directories import find_running_servers, is_directory_locked
 from reorder.deploy.launcher import STOP_GRACE_SECONDS
+from reorder.driver.frontend.session import notify_shutdown
 from reorder.errors import ClusterError
 from reorder.protocol.coordination import ClusterStatus
 from reorder.transport.credentials import ConnectionInfo, read_connection_file
@@ -88,13 +90,18 @@ def stop_cluster(connection_file: Path, timeout: float) -> None:
     connection = read_connection_file(connection_file)
     server_directories = find_running_servers(data_directory, connection.credentials)
     stop_timeout = timeout + 2 * STOP_GRACE_SECONDS
-    checkpoint_failure = None
-    if connection.checkpoint is not None:
-        from reorder.cli.checkpoint_standby import write_final_checkpoint  # It imports the client.
+    with ExitStack() as resources:
+        checkpoint_failure = None
+        if connection.checkpoint is not None:
+            from reorder.cli.checkpoint_standby import finish_checkpoints  # It imports the client.
 
-        if not write_final_checkpoint(str(connection_file), timeout):
-            checkpoint_failure = f"its final checkpoint at {connection.checkpoint.url} was not written"
-    failure = shut_down_cluster(connection, timeout, stop_timeout, partial(click.echo, err=True))
+            if message := resources.enter_context(
+                finish_checkpoints(str(connection_file.resolve()), timeout)
+            ):
+                url = connection.checkpoint.url
+                checkpoint_failure = f"its final checkpoint at {url} was not written: {message}"
+        failure = shut_down_cluster(connection, timeout, stop_timeout, partial(click.echo, err=True))
+        notify_shutdown(connection.coordinators)
     failure = "\n".join(filter(None, [checkpoint_failure, failure])) or None
     # The locks only tell when the directories can be used again.
     if not _wait_for_locks(server_directories, stop_timeout):

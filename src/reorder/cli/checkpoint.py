@@ -53,6 +53,9 @@ def verify_checkpoints(url: str, number: int | None) -> None:
     damaged_numbers, verified_ids = [], set[bytes]()
     for item in catalog.checkpoint_numbers if number is None else [number]:
         messages = list(dict.fromkeys(verify_checkpoint(store, item, verified_ids)))
+        if messages and item not in read_catalog(store).checkpoint_numbers:
+            click.echo(f"Checkpoint {item}: pruned meanwhile")
+            continue
         for message in messages or ["intact"]:
             click.echo(f"Checkpoint {item}: {message}")
         damaged_numbers += [item] if messages else []
@@ -71,7 +74,8 @@ def verify_checkpoints(url: str, number: int | None) -> None:
     type=POSITIVE_INTEGER,
     multiple=True,
     metavar="NUMBER",
-    help="End the holds of this checkpoint. Arrays that were restored from it may then raise.",
+    help="End the holds of this checkpoint, or stop keeping it as the latest automatic one. Arrays that "
+    "were restored from it may then raise.",
 )
 def delete_old_checkpoints(url: str, keep: int, released_numbers: tuple[int, ...]) -> None:
     """Delete old checkpoints that no restored array holds, and the objects of unfinished writes."""

@@ -1,48 +1,79 @@
-"""The process that writes the checkpoints of a cluster while no client is attached.
+"""The process that writes the checkpoints of a cluster while no client is attached, and at its end.
 
-It attaches as the driver only after the catalog has changed, and a client that connects meanwhile waits.
+It reads the last commit like a read-only client, so a client that was only suspended can return. It attaches
+as the driver only when the cluster ends, or for a client that has exited.
 """
 
+import json
 import logging
 import os
-import select
+import signal
 import sys
 import threading
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from math import inf
 from pathlib import Path
 
 from reorder.client import Client
 from reorder.coordinator.admin import get_status
-from reorder.deploy.batch.deadline import estimate_lead, find_deadline
-from reorder.deploy.batch.state import read_job_table
+from reorder.deploy.batch.deadline import DEADLINE_MARGIN, find_cancellation_deadline
 from reorder.deploy.checkpointing import WRITE_FAILURE_STATUS
+from reorder.deploy.launcher import CLOSING_SIGNAL
+from reorder.deploy.slurm import have_coordinators_exited
+from reorder.deploy.supervisor import LOG_FORMAT
+from reorder.driver.launch import PUBLISHED_PREFIX
 from reorder.driver.settings import Settings
-from reorder.errors import ClusterError
-from reorder.protocol.coordination import FINAL_DRIVER_PREFIX, STANDBY_DRIVER_PREFIX, ClusterStatus
+from reorder.errors import ClusterError, NodeLostError
+from reorder.files.checkpoints.client_writing import ClientWrite
+from reorder.files.checkpoints.cluster_records import read_cluster_record
+from reorder.files.checkpoints.final_writes import announce_final_write
+from reorder.files.checkpoints.restoring import add_store_credentials
+from reorder.files.checkpoints.threads import POLL_SECONDS, BackgroundWrite, StoreProbe
+from reorder.files.object_store.block_store import open_block_store
+from reorder.primitives.expressions import Reader, Reads
+from reorder.protocol.coordination import FINAL_DRIVER_PREFIX, STANDBY_DRIVER_PREFIX, CatalogRequest
+from reorder.read_only.downloads import Downloader
+from reorder.read_only.published_values import decode_bindings
 from reorder.transport.credentials import read_connection_file
+from reorder.xarray.automatic_checkpoints import FINAL_STORE_TIMEOUT, STORE_TIMEOUT
+from reorder.xarray.checkpoint_series import (
+    CheckpointSeries,
+    CommittedNames,
+    WriteMethod,
+    make_cluster_id,
+    select_names,
+)
 
-POLL_SECONDS = 1.0
+STATUS_INTERVAL = 1.0
 STATUS_TIMEOUT = 3.0
-RECONNECTION_SECONDS = 5.0
-"""A client that has only lost its connection attaches again within this time."""
-RETRY_SECONDS = 30.0
+ELECTION_TIMEOUT = 15.0
+"""For which the final checkpoint waits for a leader."""
+RETRY_SECONDS = 10.0
 
 _logger = logging.getLogger("reorder.checkpoint")
 
 
 class _StandbyClient(Client):
+    """A client that connects meanwhile waits for it."""
+
     _driver_prefix = STANDBY_DRIVER_PREFIX
 
-    def write_and_close(self) -> bool:
-        """Return whether the latest checkpoint has the published names."""
-        try:
-            assert self._checkpointer is not None
-            if (view := self.session.channel.view) and len(view.members) < view.replica_count:
-                return bool(self._checkpointer.write_committed_changes())
-            return bool(self._checkpointer.write_changes())
-        finally:
+    def __init__(self, address: str) -> None:
+        logging.getLogger("reorder.client").setLevel(logging.ERROR)
+        super().__init__(address, Settings(runahead=False, progress_bar=False))
+
+    def write_pending_names(self, state: str = "") -> None:
+        """state is what Client passes on at its exit."""
+        assert self.session
+        series = self._checkpointer.series
+        if state:
+            series.publication_time, series.unacknowledged_digests = json.loads(state)
+        self._checkpointer.write_pending_names(checks_store=True)
+
+    def close(self) -> None:
+        with suppress(ClusterError):  # It has nothing to commit.
             self._close(wait=False, keep_arrays=True)
 
 
@@ -50,83 +81,201 @@ class _FinalClient(_StandbyClient):
     _driver_prefix = FINAL_DRIVER_PREFIX
 
 
+class CommitReader:
+    """Writes the last commit without being the driver, so it commits, frees and displaces nothing."""
+
+    def __init__(self, address: str) -> None:
+        self._downloader = Downloader(address, Settings())
+        settings = self._downloader.connection.checkpoint
+        assert settings is not None
+        self.store = open_block_store(settings.url, settings.options or None)
+        self.series: CheckpointSeries | None = None
+        self.names = CommittedNames(0, {}, {})
+
+    def _fetch_names(self) -> CommittedNames:
+        excerpt, self.view = self._downloader.fetch_catalog(CatalogRequest(PUBLISHED_PREFIX))
+        values = decode_bindings(self._downloader, excerpt, excerpt.catalog.bindings)
+        add_store_credentials(self.store, values.values())
+        self._excerpt, self.names = excerpt, select_names(excerpt.catalog.cut_number, values)
+        return self.names
+
+    def _fetch_blocks(self, reads: Reads) -> Reader:
+        if not self.view.members:
+            raise NodeLostError("no node remains")
+        return self._downloader.download_pieces([reads], self._excerpt.position)[0]
+
+    def open_series(self) -> CheckpointSeries | None:
+        """Return None if no client has used the store yet."""
+        self._fetch_names()
+        certificate = self._downloader.connection.credentials.certificate
+        cluster_id = make_cluster_id(certificate, self._excerpt.history_id)
+        if (record := read_cluster_record(self.store, cluster_id)) is not None:
+            self.series = CheckpointSeries(self.store, cluster_id, record)
+        return self.series
+
+    def write_changes(self, is_cancelled: threading.Event) -> None:
+        """Raise ClusterError for the names that remain unsaved."""
+        if (series := self.open_series()) is None:
+            return
+        method = WriteMethod(
+            lambda: closing(ClientWrite(self._fetch_blocks, self.store, is_cancelled, has_setups=False)),
+            lambda: nullcontext(self._fetch_names()),
+            is_cancelled,
+            lambda failure: False,
+            reads_unchanged=False,
+        )
+        cause = None
+        try:
+            if (written := series.write_changes(method)) is not None:
+                series.record_checkpoint(written.manifest)
+        except (ClusterError, OSError) as error:
+            cause = error
+        if unsaved_names := series.list_unsaved_names(self.names):
+            raise ClusterError(series.describe_unsaved_names(self.names, unsaved_names, cause))
+
+    def needs_tasks(self, address: str) -> bool:
+        """Return whether the wall time would end this process's write, or a name that it cannot read."""
+        if (series := self.series) is None or not series.list_unsaved_names(self.names):
+            return False
+        seconds = find_cancellation_deadline(self.view, address) - time.time()
+        is_slow = seconds < series.estimate_lead(self.names, 1) - DEADLINE_MARGIN
+        is_near = seconds <= 2 * series.estimate_lead(self.names, len(self.view.members))
+        return is_near and (is_slow or any(item.needs_tasks for item in series.failures.values()))
+
+
 class Standby:
     def __init__(self, address: str) -> None:
         self._address, self._connection = address, read_connection_file(Path(address))
         self._written_cut_number = 0
-        self._start_time = time.monotonic() + RECONNECTION_SECONDS
-        self._may_client_return = False
-        """A suspended client can attach again only if no other driver has attached since."""
+        self._is_saved = False
+        """At the last step, no client was attached and nothing was pending."""
+        self._retry_time = self._attachment_time = -inf
+        self._reader: CommitReader | None = None
+        self._write: tuple[BackgroundWrite[None], StoreProbe] | None = None
 
-    def run_step(self, is_closing: bool) -> bool:
-        """Return False if a write has failed. With is_closing, an attached client is detached first."""
+    def run_step(self) -> None:
         status = get_status(self._connection, STATUS_TIMEOUT)
-        if status.driver is not None and not is_closing:
-            self._start_time, self._may_client_return = time.monotonic() + RECONNECTION_SECONDS, False
-            return True
-        self._may_client_return |= "silent for driver_timeout" in status.epoch_reason
-        is_unchanged = status.cut_number == self._written_cut_number and status.driver is None
-        if is_unchanged or (len(status.members) < status.replica_count and not is_closing):
-            return True
-        if not status.members:  # No driver can attach, and compare the names with the checkpoint.
-            _logger.warning("No node remains, so changes after the latest checkpoint, if any, are lost.")
-            return True
-        start_time = inf if self._may_client_return else self._start_time
-        if is_closing or time.monotonic() >= start_time or self._is_deadline_near(status):
-            return self._write_checkpoint(_FinalClient if is_closing else _StandbyClient)
-        return True
+        self._is_saved = status.driver is None and status.cut_number == self._written_cut_number
+        if status.driver is not None:
+            self.cancel_write()
+            self._reader, self._retry_time = None, -inf
+        elif (
+            self._reader
+            and time.monotonic() >= self._attachment_time
+            and self._reader.needs_tasks(self._address)
+        ):
+            self.cancel_write()
+            self._reader, self._attachment_time = None, time.monotonic() + RETRY_SECONDS
+            with closing(_StandbyClient(self._address)) as client:
+                client.write_pending_names()
+        elif self._reader is not None and self._write is not None:
+            write, probe = self._write
+            try:
+                if not write.has_finished.is_set():
+                    return probe.check_store()
+                write.get_result()
+                self._written_cut_number = self._reader.names.cut_number
+            except Exception as error:
+                _logger.warning("No checkpoint was written while no client was attached: %s", error)
+                self._retry_time = time.monotonic() + RETRY_SECONDS
+            self.cancel_write()
+        elif status.cut_number != self._written_cut_number and time.monotonic() >= self._retry_time:
+            self._reader = reader = CommitReader(self._address)
+            self._write = BackgroundWrite(reader.write_changes), StoreProbe(reader.store, STORE_TIMEOUT)
+        return None
 
-    def _is_deadline_near(self, status: ClusterStatus) -> bool:
-        members = [entry.member for entry in status.members]
-        deadline = find_deadline(members, status.replica_count, read_job_table(self._address))
-        return time.time() >= deadline - estimate_lead(status.catalog_bytes, len(members))
+    def cancel_write(self) -> None:
+        if self._write is not None:
+            self._write[0].is_cancelled.set()
+            self._write = None
 
-    def _write_checkpoint(self, client_type: type[_StandbyClient]) -> bool:
-        is_written = False
+    def end_cluster(self) -> str | None:
+        self.cancel_write()
+        if have_coordinators_exited(self._connection.coordinators):
+            return None if self._is_saved else "the coordinators had stopped before, so names may be unsaved"
+        with finish_checkpoints(self._address, ELECTION_TIMEOUT) as message:
+            return message
+
+
+@contextmanager
+def finish_checkpoints(address: str, timeout: float) -> Iterator[str | None]:
+    """Detach the client, write what is pending, and yield an error message or None.
+
+    No client can attach inside the block, which is to stop the cluster.
+    """
+    with ExitStack() as resources:
+        message = None
         try:
-            client = client_type(self._address, Settings(runahead=False, progress_bar=False))
-            if is_written := client.write_and_close():
-                status = get_status(self._connection, STATUS_TIMEOUT)
-                if status.driver is None or status.driver.startswith(STANDBY_DRIVER_PREFIX):
-                    self._written_cut_number = status.cut_number
-        except Exception as error:
-            if "one client at a time" not in str(error):
-                _logger.warning("No checkpoint was written while no client was attached: %r", error)
-        self._start_time = time.monotonic() + RETRY_SECONDS
-        return is_written
+            with announce_final_write((reader := CommitReader(address)).store):
+                _write_final_checkpoint(address, timeout, reader, resources)
+        except ClusterError as error:
+            message = str(error)
+        yield message
 
 
-def write_final_checkpoint(address: str, timeout: float) -> bool:
-    """Run the last step in this process, for `reorder down`. Return False if the write has failed."""
-    logging.getLogger("reorder.client").setLevel(logging.ERROR)
-    with suppress(ClusterError):  # The shutdown may still find a leader, and must then report this.
-        get_status(read_connection_file(Path(address)), timeout)
-        return Standby(address).run_step(is_closing=True)
-    return False
+def _write_final_checkpoint(address: str, timeout: float, reader: CommitReader, resources: ExitStack) -> None:
+    def write_names(is_cancelled: threading.Event) -> None:
+        status = get_status(read_connection_file(Path(address)), timeout)
+        if not status.members:  # No driver can attach, and no publish can be acknowledged.
+            reader.write_changes(is_cancelled)
+        elif status.driver is not None or reader.open_series() is not None or reader.names.digests:
+            resources.enter_context(closing(_FinalClient(address))).write_pending_names()
+
+    try:
+        BackgroundWrite(write_names).wait_for_result(StoreProbe(reader.store, FINAL_STORE_TIMEOUT))
+    except ClusterError:
+        raise
+    except Exception as error:
+        raise ClusterError(f"{type(error).__name__}: {error}") from error
 
 
-def _exit_with_parent(parent_pid: int) -> None:
-    """A fork of the parent keeps standard input open."""
-    while os.getppid() == parent_pid:
-        time.sleep(POLL_SECONDS)
-    os._exit(0)
+def run_standby(parent_pid: int, address: str) -> str | None:
+    """Write the final checkpoint on CLOSING_SIGNAL, which is blocked, or when the parent has died."""
+    standby, step_time = Standby(address), -inf
+    while os.getppid() == parent_pid and signal.sigtimedwait([CLOSING_SIGNAL], POLL_SECONDS) is None:
+        if time.monotonic() >= step_time + STATUS_INTERVAL:
+            step_time = time.monotonic()
+            try:
+                standby.run_step()
+            except Exception as error:  # An election is in progress, or the coordinators have stopped.
+                _logger.debug("The step of the standby has failed: %r", error)
+    return standby.end_cluster()
 
 
-def run_standby(parent_pid: int, address: str) -> None:
-    """Return after a last step once standard input is readable."""
-    threading.Thread(target=_exit_with_parent, args=(parent_pid,), daemon=True).start()
-    logging.getLogger("reorder.client").setLevel(logging.ERROR)
-    standby, is_closing = Standby(address), False
-    while not is_closing:
-        is_closing = bool(select.select([sys.stdin], [], [], POLL_SECONDS)[0])
+def write_for_exited_client(address: str, state: str) -> str | None:
+    try:
+        client = _StandbyClient(address)
+    except (ClusterError, OSError) as error:
+        with suppress(ClusterError, OSError):
+            if get_status(read_connection_file(Path(address)), STATUS_TIMEOUT).driver is not None:
+                return None  # The next client has taken over the names.
+        return f"the published names were not written: {error}"
+    with closing(client):
         try:
-            if not standby.run_step(is_closing) and is_closing:
-                sys.exit(WRITE_FAILURE_STATUS)
-        except ClusterError as error:  # An election is in progress, or the coordinators have stopped.
-            if is_closing:
-                _logger.warning("The latest checkpoint may lack the last changes: %s", error)
+            client.write_pending_names(state)
+        except ClusterError as error:
+            return str(error)
+    return None
+
+
+def run_command(mode: str, address: str, argument: str = "") -> int:
+    """Print the error message, if any, for deploy.checkpointing."""
+    if mode == "exit":
+        message = write_for_exited_client(address, argument)
+    else:
+        try:
+            message = run_standby(int(argument), address)
+        except FileNotFoundError:
+            message = "the cluster had stopped before"
+    if message is None:
+        return 0
+    _logger.error("%s", message)
+    with suppress(OSError):  # The parent has died.
+        os.write(1, message.encode(errors="replace"))
+    return WRITE_FAILURE_STATUS
 
 
 if __name__ == "__main__":
-    with suppress(FileNotFoundError):  # The cluster has already stopped.
-        run_standby(int(sys.argv[1]), sys.argv[2])
+    logging.Formatter.converter = time.gmtime
+    logging.basicConfig(format=LOG_FORMAT)
+    os._exit(run_command(*sys.argv[1:]))  # An abandoned request to the store would delay the exit.

@@ -22,6 +22,7 @@ from reorder.deploy.directories import check_link_available, create_private_dire
 from reorder.deploy.host import NodeOptions, start_coordinator, start_nodes
 from reorder.deploy.launcher import Launcher
 from reorder.deploy.slurm import FORMATION_TIMEOUT_SECONDS, SlurmTask, join_rendezvous
+from reorder.errors import ClusterError
 from reorder.transport.address import parse_address
 from reorder.transport.credentials import (
     ConnectionInfo,
@@ -192,6 +193,11 @@ def run_coordinator(
         wait_for_servers(launcher)
 
 
+def _close_standby(standby: StandbyWriter) -> None:
+    if message := standby.close():
+        raise ClusterError(message)
+
+
 @click.command("slurm")
 @options.connection_file_option
 @_count_option
@@ -253,7 +259,7 @@ def run_slurm_task(
             ),
         )
         if task.host_index == 0:
-            stack.callback(StandbyWriter(path, connection).close)
+            stack.callback(_close_standby, StandbyWriter(path, connection, launcher))
             click.echo(f"Connect with: reorder.connect({str(path)!r})")
             if path != connection_file.absolute():
                 click.echo(f"{connection_file} belongs to another cluster, and was left as it is.", err=True)

@@ -139,9 +139,8 @@ class Leader:
         known = request.view_position
         has_view = known is not None and (known.token, known.epoch) == (position.token, position.epoch)
         is_contained = request.position is None or self._record.contains_position(request.position)
-        return CatalogExcerpt(
-            position, is_contained, excerpt, None if has_view else self._views.get_node_view()
-        )
+        view = None if has_view else self._views.get_node_view()
+        return CatalogExcerpt(position, is_contained, excerpt, view, self._replica.log.history_id)
 
     def handle_command(self, command: RecordCommand, is_applied: bool) -> None:
         """Announce a command that has committed."""

@@ -4,6 +4,7 @@ import atexit
 import os
 import pickle
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -27,6 +28,8 @@ from reorder.user_code.client_settings import record_changed_variables
 MAX_PACKET_BYTES = 1 << 18
 STOP_GRACE_SECONDS = 600.0
 """Time between SIGTERM and SIGKILL, in which nodes hand over or save their blocks."""
+CLOSING_SIGNAL = signal.SIGUSR1
+"""Tells the standby process of a cluster with checkpoint=url to write the final checkpoint, and to exit."""
 
 PRELOADED_MODULES = (
     "numcodecs.blosc",
@@ -114,6 +117,10 @@ class Launcher:
         if isinstance(config, NodeConfig):
             self._node_names.add(name)
         return int(self._call_service("start_server", name, config))
+
+    def register_standby(self, pid: int) -> None:
+        """Before the servers stop for any reason, send CLOSING_SIGNAL to pid, and wait for its exit."""
+        self._call_service("register_standby", pid)
 
     def signal_servers(self, names: Sequence[str], signal_number: int) -> None:
         self._call_service("signal_processes", list(names), signal_number)

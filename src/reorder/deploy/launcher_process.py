@@ -13,15 +13,18 @@ import shutil
 import signal
 import socket
 import sys
+import time
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+
+import psutil
 
 from reorder.coordinator.config import MAX_COORDINATOR_COUNT
 from reorder.coordinator.server import CoordinatorConfig, run_coordinator
 from reorder.deploy.addresses import reserve_port
 from reorder.deploy.directories import claim_directory, lock_directory
-from reorder.deploy.launcher import MAX_PACKET_BYTES, STOP_GRACE_SECONDS
+from reorder.deploy.launcher import CLOSING_SIGNAL, MAX_PACKET_BYTES, STOP_GRACE_SECONDS
 from reorder.deploy.leases import DirectoryLease
 from reorder.deploy.supervisor import STOP_SIGNALS, Supervisor
 from reorder.deploy.temporary import set_temporary_marker
@@ -43,6 +46,7 @@ class LauncherService(Supervisor):
         self.lease = DirectoryLease()
         self._coordinator_names: set[str] = set()
         self._node_directories: dict[str, Path] = {}
+        self._standby: psutil.Process | None = None
 
     def import_modules(self, module_names: list[str]) -> None:
         gc.disable()  # Imports leave little garbage, and collections would add a fifth to their time.
@@ -85,6 +89,19 @@ class LauncherService(Supervisor):
         else:
             self._node_directories[name] = config.data_directory
         return self.start_process(name, config.data_directory, partial(_run_server, config, self.lease))
+
+    def register_standby(self, pid: int) -> None:
+        with suppress(psutil.NoSuchProcess):
+            self._standby = psutil.Process(pid)
+
+    def wait_for_standby(self) -> None:
+        """The final checkpoint needs the servers. The standby gives up if they or its store do not answer."""
+        if (standby := self._standby) is not None:
+            with suppress(psutil.NoSuchProcess):
+                standby.send_signal(CLOSING_SIGNAL)
+                while standby.is_running() and standby.status() != psutil.STATUS_ZOMBIE:
+                    self.reap_processes()
+                    time.sleep(POLL_SECONDS / 4)
 
     def stop_servers(self, is_temporary: bool) -> dict[str, int]:
         """Nodes get time to drain or to save their blocks, unless the cluster ends together with its data.
@@ -168,6 +185,7 @@ def run_launcher(parent_pid: int, temporary_directory: str) -> int:
         with suppress(ConnectionError):
             serve_requests(control, service, parent_pid)
     finally:
+        service.wait_for_standby()
         exit_codes = service.stop_servers(bool(temporary_directory))
         service.lease.release()
         with suppress(ConnectionError):

@@ -149,7 +149,7 @@ class LocalCluster:
             record_scratch_defaults(self.address, self.connection, scratch_defaults, owner_pid)
             record_checkpoint_settings(self.address, self.connection, checkpoint_settings)
             self._replica_count = self._servers.start_all().replica_count
-            self._standby_writer = StandbyWriter(self.address, self.connection)
+            self._standby_writer = StandbyWriter(self.address, self.connection, self.launcher)
         except BaseException:
             self.launcher.close()
             raise

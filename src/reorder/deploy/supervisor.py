@@ -24,12 +24,12 @@ STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
 
 LOG_TRIM_INTERVAL_SECONDS = 5.0
 
-_LOG_FORMAT = "%(asctime)sZ %(process)d %(levelname)s %(name)s: %(message)s"
+LOG_FORMAT = "%(asctime)sZ %(process)d %(levelname)s %(name)s: %(message)s"
 
 
 def _configure_logging() -> None:
     """Times are in UTC, so that the logs of several hosts can be merged."""
-    formatter, handler = logging.Formatter(_LOG_FORMAT), logging.StreamHandler()
+    formatter, handler = logging.Formatter(LOG_FORMAT), logging.StreamHandler()
     formatter.converter = time.gmtime
     handler.setFormatter(formatter)
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)

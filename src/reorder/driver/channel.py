@@ -78,11 +78,11 @@ class Channel:
         self.post(partial(self._core.committed_reads.requests.append, request := CommittedRead(reads)))
         return request
 
-    def fetch_committed_values(self) -> Future[dict[str, Value]]:
-        """Any thread may call this, without the session's lock."""
-        values = Future[dict[str, Value]]()
-        self.post(lambda: values.set_result(dict(self._core.tables.committed)))
-        return values
+    def fetch_committed_values(self) -> Future[tuple[int, dict[str, Value]]]:
+        """Return the last cut's number and values. Any thread may call this, without the session's lock."""
+        state = Future[tuple[int, dict[str, Value]]]()
+        self.post(lambda: state.set_result((self._core.tables.cut_number, dict(self._core.tables.committed))))
+        return state
 
     def add_refill_sources(self, url: str, copies: list[tuple[Expression, Expression]]) -> None:
         """See Refiller.add_checkpoint."""
@@ -166,6 +166,10 @@ class Channel:
     @property
     def view(self) -> View | None:
         return self._core.view
+
+    @property
+    def history_id(self) -> str | None:
+        return self._core.link.history_id
 
     @property
     def limits(self) -> Limits:

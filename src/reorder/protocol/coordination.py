@@ -279,6 +279,7 @@ class CatalogExcerpt(ControlMessage):
     catalog: Catalog
     view: EncodedView | None
     """None if the sender of the request has it."""
+    history_id: str = ORIGINAL_HISTORY_ID
 
 
 class ReplaceRequest(ControlMessage):

@@ -1,5 +1,7 @@
 """The values of one published name as of one commit, and their evaluation in this process."""
 
+from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -8,7 +10,7 @@ from numpy.typing import NDArray
 
 from reorder.driver.core.descriptions import DescriptionTable
 from reorder.driver.frontend.publication import extract_names, select_values
-from reorder.driver.launch import PART_SEPARATOR, PUBLISHED_PREFIX
+from reorder.driver.launch import PART_SEPARATOR, PUBLISHED_PREFIX, Value
 from reorder.errors import ClusterError, DiscardedArrayError
 from reorder.files.scratch_location import select_scratch_store
 from reorder.primitives.execution import PartReader
@@ -71,6 +73,30 @@ class _LazyBindings(dict[str, Binding]):
         return binding
 
 
+def decode_bindings(
+    downloader: Downloader, excerpt: CatalogExcerpt, bindings: dict[str, Binding]
+) -> dict[str, Value]:
+    """Return the values of bindings, which are in excerpt. Raise DiscardedArrayError if one was freed."""
+    lazy_bindings = _LazyBindings(bindings)
+    lazy_bindings.downloader = downloader
+    table = DescriptionTable().decode_catalog(replace(excerpt.catalog, bindings=lazy_bindings))
+    add_credentials = partial(_add_scratch_credentials, downloader)
+    return {
+        key: replace(value, expression=replace_sources(value.expression, add_credentials))
+        for key, value in table.items()
+    }
+
+
+def _add_scratch_credentials(downloader: Downloader, source: Source) -> Source:
+    """The description of an array in scratch has none."""
+    if source.scratch_name and (store := select_scratch_store(downloader.settings, downloader.connection)):
+        old: ScratchArray = source.source.load()
+        if old.store.url == store.url:
+            array = ScratchArray(store, old.prefix, old.layout, old.dtype_code)
+            return replace(source, source=store.pack_payload(array))
+    return source
+
+
 def _remove_rechunks(expression: Expression) -> Expression:
     """A rechunk has the values of its operand, but would read whole cells of it."""
     if is_rechunk(expression):
@@ -96,13 +122,9 @@ class PublishedValues:
         self._downloader = downloader
         for _ in range(MAX_DECODE_ATTEMPTS):
             excerpt, self._bindings = _fetch_bindings(downloader, name)
-            bindings = _LazyBindings(self._bindings)
-            bindings.downloader = downloader
-            try:
-                table = DescriptionTable().decode_catalog(replace(excerpt.catalog, bindings=bindings))
+            with suppress(DiscardedArrayError):
+                table = decode_bindings(downloader, excerpt, self._bindings)
                 break
-            except DiscardedArrayError:
-                continue
         else:
             raise self._make_discard_error()
         if PUBLISHED_PREFIX + name not in table:
@@ -110,21 +132,7 @@ class PublishedValues:
             raise KeyError(f"no array is published as name={name!r}; published names: {names}")
         values, self.is_object = select_values(table, name)
         self._position = excerpt.position
-        self.expressions = [
-            replace_sources(_remove_rechunks(value.expression), self._add_credentials) for value in values
-        ]
-
-    def _add_credentials(self, source: Source) -> Source:
-        """The description of an array in scratch has none."""
-        downloader = self._downloader
-        if source.scratch_name and (
-            store := select_scratch_store(downloader.settings, downloader.connection)
-        ):
-            old: ScratchArray = source.source.load()
-            if old.store.url == store.url:
-                array = ScratchArray(store, old.prefix, old.layout, old.dtype_code)
-                return replace(source, source=store.pack_payload(array))
-        return source
+        self.expressions = [_remove_rechunks(value.expression) for value in values]
 
     def read_expression(self, expression: Expression) -> NDArray[Any]:
         """Return a selection of one of expressions as a new array."""

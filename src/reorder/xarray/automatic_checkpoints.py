@@ -1,216 +1,505 @@
-"""Resumes the published names of a cluster with checkpoint=url, and writes them when they have changed."""
+"""Decides when the driver of a cluster with checkpoint=url writes its published names, and how."""
 
-import copy
-import json
 import logging
 import os
 import socket
 import threading
 import time
-from collections import defaultdict
-from collections.abc import Mapping
-from contextlib import closing, suppress
-from hashlib import blake2b
+from collections.abc import Iterator, Mapping
+from concurrent.futures import CancelledError, wait
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
+from dataclasses import dataclass, field
+from functools import partial
 from math import inf
 from typing import Any
 
-from msgspec import msgpack
-from msgspec.structs import replace
-from xxhash import xxh3_128
-
 from reorder.array.core.array import Array
-from reorder.deploy.batch.deadline import MAX_OVERTIME, estimate_lead, find_deadline
-from reorder.deploy.batch.state import read_job_table
+from reorder.deploy.batch.deadline import find_cancellation_deadline, find_write_deadline
 from reorder.deploy.checkpointing import final_writers
 from reorder.deploy.slurm import have_coordinators_exited
 from reorder.driver.call_site import registered_setups
+from reorder.driver.channel import Channel
 from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.driver.frontend.error_delivery import ErrorDelivery
 from reorder.driver.frontend.faults import FaultHistory, label_registers
-from reorder.driver.frontend.publication import view_values
 from reorder.driver.frontend.session import Session
-from reorder.driver.launch import PART_SEPARATOR, PUBLISHED_PREFIX, Value
-from reorder.errors import ClusterError, CorruptSourceError, DiscardedArrayError
+from reorder.errors import ClusterError, NodeLostError
 from reorder.files.checkpoints import cluster_records
-from reorder.files.checkpoints.catalog import Manifest, describe_checkpoint, read_manifest
-from reorder.files.checkpoints.client_writing import ClientWrite, FileReferenceError
+from reorder.files.checkpoints.catalog import describe_checkpoint, read_catalog
+from reorder.files.checkpoints.client_writing import ClientWrite, fetch_committed_blocks
 from reorder.files.checkpoints.cluster_records import ClusterRecord
-from reorder.files.checkpoints.restoring import add_refill_sources
-from reorder.files.checkpoints.writing import RestoredCheck, write_arrays
+from reorder.files.checkpoints.restoring import plan_hold_update
+from reorder.files.checkpoints.threads import BackgroundWrite, StoreProbe
+from reorder.files.checkpoints.writing import TaskWrite, write_arrays
 from reorder.files.object_store.block_store import open_block_store
-from reorder.primitives.block_store import BlockStore
-from reorder.primitives.expressions import get_nbytes
 from reorder.transport.credentials import ConnectionInfo
+from reorder.xarray.checkpoint_resumption import (
+    list_published_names,
+    open_series,
+    register_refill_sources,
+    resume_lost_name,
+)
+from reorder.xarray.checkpoint_series import (
+    CommittedNames,
+    NameFailure,
+    SupersededError,
+    WriteMethod,
+    WrittenCheckpoint,
+    select_names,
+)
 from reorder.xarray.checkpoint_values import ValueEncoder
-from reorder.xarray.checkpoints import publish_checkpoint, record_latest_checkpoint
-from reorder.xarray.publishing import get_published, join_registers
+from reorder.xarray.checkpoints import record_latest_checkpoint
 
 POLL_SECONDS = 0.5
 MAX_TIME_FRACTION = 0.1
 """Of the time between two periodic checkpoints, that the first may have taken."""
 RETRY_SECONDS = 5.0
 """After a failure. MAX_TIME_FRACTION applies too, except near the deadline."""
+MAX_RETRY_SECONDS = 600.0
+"""For a name that keeps failing. The delay doubles up to this."""
+FAILURE_TIMEOUT = 30.0
+"""publish raises once the writes have failed for this many seconds."""
+STORE_TIMEOUT = 60.0
+FINAL_STORE_TIMEOUT = 300.0
+"""A write is abandoned if the store answers no request for this many seconds."""
+FINAL_ATTEMPT_COUNT = 3
+FINAL_RETRY_SECONDS = 1.0
 DURABLE_DIRECTORY = "durable"
 
 _logger = logging.getLogger("reorder.checkpoint")
 
 
-class _SupersededError(ClusterError):
-    """Another cluster has written a checkpoint after the last publication of this one."""
+class _TasksUnavailableError(Exception):
+    """A launch or an error of the program is pending, so the write has to do without tasks."""
+
+
+@dataclass
+class _TaskProgress:
+    is_delayed: threading.Event = field(default_factory=threading.Event)
+    """The program's launches have kept the tasks waiting."""
+    start_time: float | None = None
+    """When they stopped waiting, on the monotonic clock."""
+    locked_seconds: float = 0.0
+
+
+class _LaunchCanceller:
+    """A WaitObserver for the launch of a write. Under the session's lock, no other launch is unfinished."""
+
+    def __init__(self, channel: Channel, is_cancelled: threading.Event) -> None:
+        self._channel, self._is_cancelled = channel, is_cancelled
+
+    def update(self, waited_seconds: float) -> None:
+        if self._is_cancelled.is_set():
+            self._channel.cancel_launches(ClusterError("the checkpoint was cancelled"))
+
+    def finish(self) -> None:
+        pass
 
 
 class Checkpointer:
     """A thread writes between the program's calls. So does publish, because a long launch may follow."""
 
-    def __init__(self, session: Session, address: str, connection: ConnectionInfo) -> None:
+    def __init__(self, session: Session, address: str, connection: ConnectionInfo, is_final: bool) -> None:
         assert connection.checkpoint is not None
         self._session, self._address, self._settings = session, address, connection.checkpoint
         self.store = open_block_store(self._settings.url, self._settings.options or None)
         self._certificate, self._pid = connection.credentials.certificate, os.getpid()
-        self._cluster_id = "cluster-" + blake2b(self._certificate.encode(), digest_size=8).hexdigest()
-        self._digest_cache: tuple[list[tuple[str, Value]], dict[str, str]] = [], {}
+        self.series = open_series(session, self.store, connection, is_final)
+        self._names: CommittedNames | None = None
+        """Its digests are reused while the values are the same."""
         self._due_time = self._retry_time = -inf
-        self._publication_time = -inf
-        """The Unix time of this client's last publish or unpublish."""
-        self._deadline_error: ClusterError | None = None
-        self._is_writing = self._has_deleted_ended_clusters = False
-        self._restored_state = (0, 0)
-        """The epoch of the last lost shard, and the loss_count, that restore_lost_names has handled."""
+        self._error: Exception | None = None
+        """Of the last write, if it has failed as a whole."""
+        self._failure_time = inf
+        """The start of the first of the consecutive writes that have failed."""
+        self.has_published = self._has_deleted_ended_clusters = self._has_wall_time = False
+        self._checked_losses: dict[str, tuple[int, int]] = {}
+        """By name, the epoch of the last lost shard and the loss_count that restore_lost_name has handled."""
         self._reported_messages: set[str] = set()
+        self._raised_digests: set[str] = set()
+        self._write_lock = threading.RLock()
+        """Never acquired under the session's lock."""
         self._is_closed = threading.Event()
-        self._client_thread: threading.Thread | None = None
-        self._is_client_write_cancelled = threading.Event()
-        self._client_publication_lock = threading.Lock()
-        """Held while the client's write creates its manifest, and updates the record."""
-        self._unreadable_digests: dict[str, str] | None = None
-        """Of the values that the client cannot write."""
-        self._record = self._resume_names(connection)
-        final_writers[self._certificate] = self.close
-        self._thread = threading.Thread(target=self._run_thread, name="reorder-checkpoint", daemon=True)
-        self._thread.start()
+        final_writers[self._certificate] = self._write_for_cluster
+        if not is_final:
+            threading.Thread(target=self._run_thread, name="reorder-checkpoint", daemon=True).start()
 
-    def _resume_names(self, connection: ConnectionInfo) -> ClusterRecord:
-        """An error ends connect, because a checkpoint of this cluster would supersede the unread one."""
-        session, store = self._session, self.store
-        if (record := cluster_records.read_cluster_record(store, self._cluster_id)) is not None:
-            if record.number:
-                with suppress(CorruptSourceError):  # It may have been pruned.
-                    checkpoint = describe_checkpoint(read_manifest(store, record.number))
-                    record_latest_checkpoint(session, store, checkpoint)
-            return record
-        members = session.channel.view.members if session.channel.view else ()
-        is_temporary = not any(member.has_data_directory for member in members)
-        record = ClusterRecord(socket.gethostname(), connection.coordinators, is_temporary)
-        if (number := cluster_records.find_resumable_number(store)) is not None:
-            own_names = set(session.get_published_names())
-            checkpoint = publish_checkpoint(
-                session, store, self._cluster_id, number, lambda name: name not in own_names
-            )
-            record_latest_checkpoint(session, store, checkpoint)
-            record.number = number
-            record.digests = {
-                name: digest for name, digest in self._compute_digests().items() if name not in own_names
-            }
-        cluster_records.write_cluster_record(store, self._cluster_id, record)
-        return record
-
-    def restore_lost_names(self) -> None:
-        """After the loss of every copy of a shard, resume the names that the checkpoint holds unchanged.
-
-        Their values are equal, so it does no harm if a name has lost no block.
-        """
+    def restore_lost_name(self, name: str) -> None:
+        """After a loss, refill the blocks of a name that the checkpoint has unchanged, or else resume it."""
         session, view = self._session, self._session.channel.view
         if not view or len(view.members) < view.replica_count:
             return
         # After a restart from data directories, no host is absent, and only a read reveals a loss.
         has_lost_shard = any(len(shard.absent_hosts) >= view.replica_count for shard in view.shards)
-        state = (view.epoch if has_lost_shard else self._restored_state[0], session.waiter.loss_count)
-        if state == self._restored_state:
-            return
-        with session.get_lock():
-            self._cancel_client_write()
-            record, digests = self._record, self._compute_digests()
-            stored_names = {_get_name(key) for key, value in self._list_values() if value.versions}
-            names = {name for name in stored_names if digests[name] == record.digests.get(name)}
-            if not names:
-                self._restored_state = state
-                return
-            publish_checkpoint(session, self.store, self._cluster_id, record.number, names.__contains__)
-            digests, self._restored_state = self._compute_digests(), state
-            self._record = replace(record, digests=record.digests | {name: digests[name] for name in names})
-            cluster_records.write_cluster_record(self.store, self._cluster_id, self._record)
+        checked = self._checked_losses.get(name, (0, 0))
+        if (view.epoch if has_lost_shard else checked[0], session.waiter.loss_count) != checked:
+            resume_lost_name(session, self.series, name)
+            self._checked_losses[name] = (session.channel.view or view).epoch, session.waiter.loss_count
 
-    def _list_values(self) -> list[tuple[str, Value]]:
-        items = sorted(self._session.registers.published.copy().items())
-        return [(key, value) for key, register in items if (value := register.value) is not None]
+    # What is pending
 
-    def _compute_digests(self, values: list[tuple[str, Value]] | None = None) -> dict[str, str]:
-        """Each client draws the serials of its versions at random, so equal descriptions are equal values."""
-        values, (cached_values, digests) = (
-            self._list_values() if values is None else values,
-            self._digest_cache,
-        )
-        if values != cached_values:
-            hashes: dict[str, xxh3_128] = defaultdict(xxh3_128)
-            for key, value in values:
-                data = msgpack.encode((value.expression, value.tiles), enc_hook=lambda payload: payload.data)
-                hashes[_get_name(key)].update(data)
-            digests = {name: item.hexdigest() for name, item in hashes.items()}
-            self._digest_cache = values, digests
-        return digests
+    def _fetch_names(self) -> CommittedNames:
+        state = self._session.channel.fetch_committed_values()
+        while not wait([state], POLL_SECONDS).done:
+            self._session.check_open()
+            self._session.channel.check_running()
+        self._names = names = select_names(*state.result(), self._names)
+        return names
 
-    def _has_changes(self) -> bool:
-        return self._compute_digests() != self._record.digests
+    def _can_commit(self) -> bool:
+        view, has_quorum = self._session.channel.view, self._session.channel.seconds_without_quorum <= 2.0
+        return has_quorum and view is not None and len(view.members) >= view.replica_count
 
-    def _is_deadline_near(self, lead_count: int = 1) -> bool:
+    def _is_deadline_near(self, names: CommittedNames) -> bool:
+        """The last checkpoint starts one lead early if it can, so that it seldom has to cancel a launch."""
         if (view := self._session.channel.view) is None:
             return False
-        record, nbytes = self._record, sum(get_nbytes(value.expression) for _, value in self._list_values())
-        lead = estimate_lead(nbytes, len(view.members), record.max_write_bytes, record.max_write_seconds)
-        deadline = find_deadline(view.members, view.replica_count, read_job_table(self._address))
-        return -MAX_OVERTIME <= deadline - time.time() <= lead_count * lead
+        deadline = find_write_deadline(view.members, view.replica_count, self._address)
+        if view.members:
+            self._has_wall_time = deadline < inf
+        elif self._has_wall_time:
+            return True
+        return time.time() >= deadline - 2 * self.series.estimate_lead(names, len(view.members))
+
+    def _is_skipped(self, failure: NameFailure) -> bool:
+        delay = min(max(RETRY_SECONDS, failure.last_time - failure.first_time), MAX_RETRY_SECONDS)
+        return not failure.needs_tasks and time.monotonic() < failure.last_time + delay
 
     def _is_due(self) -> bool:
-        """The last checkpoint starts one lead early if it can, so that it seldom has to cancel a launch."""
-        now, view = time.monotonic(), self._session.channel.view
-        if now < self._retry_time or not view or len(view.members) < view.replica_count:
+        now, view, names = time.monotonic(), self._session.channel.view, self._fetch_names()
+        if now < self._retry_time or not view or not view.members:
             return False
-        return self._has_changes() and (now >= self._due_time or self._is_deadline_near(lead_count=2))
+        failures = [self.series.find_failure(names, name) for name in self.series.list_changed_names(names)]
+        if not (pending := [item for item in failures if item is None or not self._is_skipped(item)]):
+            return False
+        has_one_copy = len(view.members) < view.replica_count
+        return now >= self._due_time or any(pending) or has_one_copy or self._is_deadline_near(names)
+
+    # Occasions
 
     def _run_thread(self) -> None:
         while not self._is_closed.wait(POLL_SECONDS) and self._session.is_usable:
             try:
-                while not self._is_closed.is_set() and self._is_due() and not self._attempt_write():
-                    pass
+                self._write_due_changes()
             except Exception as error:
-                self._report_failure(error)
+                self._report_failure(error, time.monotonic())
 
-    def _attempt_write(self) -> bool:
-        """Return False if another thread has kept the lock."""
-        if not self._session.lock.acquire(timeout=POLL_SECONDS):
-            if not self._is_writing:
-                self._cancel_near_deadline()
-                self._start_client_write()
-            return False
+    def _write_due_changes(self) -> None:
+        if self._is_due():
+            with self._write_lock:
+                if not self._is_closed.is_set() and self._is_due():
+                    self.write_changes()
+
+    @contextmanager
+    def track_publication(self, name: str) -> Iterator[None]:
+        """Surround a publish or an unpublish. One that raises does not oblige a later close to save name."""
+        series = self.series
+        was_saved = name not in series.list_unsaved_names(list_published_names(self._session, self._names))
         try:
+            yield
+            self._write_publication(name)
+        except BaseException:
+            if was_saved:
+                digests = list_published_names(self._session, self._names).digests
+                series.unacknowledged_digests[name] = digests.get(name, "")
+            raise
+
+    def _write_publication(self, name: str) -> None:
+        """Raise if returning could lose more work than the interval allows."""
+        series = self.series
+        series.publication_time, self.has_published = time.time(), True
+        series.unacknowledged_digests.pop(name, None)
+        if self._retry_time == inf:
+            self._retry_time, self._error, self._failure_time = -inf, None, inf
+        if self._is_closed.is_set():
+            raise ClusterError(
+                f"name={name!r} is in no checkpoint, because the cluster or the client is closing"
+            )
+        cut_number = (names := self._fetch_names()).cut_number
+        is_last = self._is_deadline_near(names)
+        if is_last or self._list_overdue_names(names):
+            with self._write_lock:
+                if series.list_changed_names(self._fetch_names()):
+                    self.write_changes()
+        else:
             self._write_due_changes()
+        overdue_names = self._list_overdue_names(names := self._fetch_names())
+        if name in series.list_changed_names(names) and (is_last or self._is_deadline_near(names)):
+            if not is_last:  # The jobs have ended since.
+                self.write_changes()
+            if not series.has_saved(name, cut_number, self._fetch_names()):
+                overdue_names.add(name)
+        if overdue_names:
+            self._raised_digests.update(names.digests.get(item, "") for item in overdue_names)
+            raise self._make_error(
+                names, overdue_names, "The names are published, and the write is repeated."
+            )
+
+    def _list_overdue_names(self, names: CommittedNames) -> set[str]:
+        """A value that cannot be read is raised once, so that the program can publish its other names."""
+        limit, unsaved_names = time.monotonic() - FAILURE_TIMEOUT, self.series.list_unsaved_names(names)
+        if self._failure_time <= limit:
+            return unsaved_names
+        failures = {name: self.series.find_failure(names, name) for name in unsaved_names}
+        return {
+            name
+            for name, item in failures.items()
+            if item and item.first_time <= limit and item.digest not in self._raised_digests
+        }
+
+    def _make_error(self, names: CommittedNames, unsaved_names: set[str], advice: str = "") -> ClusterError:
+        message = self.series.describe_unsaved_names(names, unsaved_names, self._error)
+        if latest := self._session.waiter.latest_checkpoint:
+            message += f". The latest checkpoint is {latest}"
+        error_type = NodeLostError if isinstance(self._error, NodeLostError) else ClusterError
+        return error_type(f"{message}. {advice}".rstrip())
+
+    def follow_explicit_checkpoint(self, url: Any, options: Mapping[str, Any] | None) -> None:
+        """The next cluster resumes an automatic checkpoint, which must not be older than one at its url."""
+        if open_block_store(url, options).url == self.store.url:
+            self._due_time = self._retry_time = -inf
+            self._write_due_changes()
+
+    def write_live_arrays(self) -> None:
+        """Stand in for a durable sync, and raise if that fails. The caller has synced."""
+        session, settings = self._session, self._settings
+        self.write_pending_names(is_final=False)
+        store = open_block_store(f"{settings.url.rstrip('/')}/{DURABLE_DIRECTORY}", settings.options or None)
+        has_checkpoint = bool(read_catalog(store).checkpoint_numbers)
+        with session.get_lock():
+            excluded_keys = {*session.faults.get_unheld_keys(), *session.registers.published}
+            registers = [item for item in session.get_registers() if item.key not in excluded_keys]
+            arrays: dict[str, Array] = label_registers(registers, session, {})
+            if not (arrays or has_checkpoint):
+                return
+            encoder = ValueEncoder()
+            documents = {name: encoder.encode_document(array, name) for name, array in arrays.items()}
+            manifest = write_arrays(session, store, documents, encoder.arrays, True, "record")
+        cluster_records.mark_automatic(store, manifest.number, self.series.cluster_id)
+        cluster_records.prune_automatic(store)
+
+    def write_pending_names(self, is_final: bool = True, checks_store: bool = False) -> None:
+        """The one routine of every orderly end: write each name that can be written, and raise for the rest.
+
+        With checks_store, also find out whether the store still has the unchanged names.
+        """
+        with self._write_lock:
+            for index in range(FINAL_ATTEMPT_COUNT):
+                if not (self.series.list_changed_names(self._fetch_names()) or (checks_store and not index)):
+                    return
+                time.sleep(FINAL_RETRY_SECONDS if index and self._error else 0)
+                # The names that have failed before come second, because each can take a timeout.
+                uses_tasks = index < FINAL_ATTEMPT_COUNT - 1
+                self.write_changes(is_final, uses_tasks, repeats_failures=index > 0)
+                if isinstance(self._error, SupersededError | TimeoutError):
+                    break
+            if self.series.unacknowledged_digests and self.series.list_changed_names(self._fetch_names()):
+                with suppress(OSError):  # The cluster's end then reports these names too.
+                    probe = StoreProbe(self.store, STORE_TIMEOUT)
+                    BackgroundWrite(lambda _: self.series.save_record()).wait_for_result(probe)
+            if unsaved_names := self.series.list_unsaved_names(names := self._fetch_names()):
+                raise self._make_error(names, unsaved_names)
+
+    def stop_thread(self) -> None:
+        """Cancel the write in progress. The process beside the cluster then writes what is pending."""
+        self._is_closed.set()
+        if final_writers.get(self._certificate) == self._write_for_cluster:
+            del final_writers[self._certificate]
+
+    def has_pending_names(self) -> bool:
+        """Return whether this client has to write before it leaves."""
+        is_driver = self._session.is_usable and not self._is_closed.is_set()
+        return is_driver and self.has_published and bool(self.series.list_changed_names(self._fetch_names()))
+
+    def close(self) -> None:
+        """Write the changes that this client has made. An error of the program stays pending."""
+        try:
+            if self.has_pending_names():
+                self.write_pending_names()
         finally:
-            self._session.lock.release()
+            self.stop_thread()
+
+    def _write_for_cluster(self) -> bool:
+        """This process is about to stop the cluster. Return False if its client is not the driver."""
+        if os.getpid() != self._pid or not self._session.is_usable:
+            return False
+        with self._write_lock:
+            self.write_pending_names(checks_store=True)
+            self.stop_thread()
+        # Another thread may have published in between.
+        if unsaved_names := self.series.list_unsaved_names(names := self._fetch_names()):
+            raise self._make_error(names, unsaved_names)
         return True
 
+    # One write
+
+    def write_changes(
+        self, is_final: bool = False, uses_tasks: bool = True, repeats_failures: bool = False
+    ) -> None:
+        """Write once. A failure is recorded and logged."""
+        with self._write_lock:
+            start_time, progress = time.monotonic(), _TaskProgress()
+            try:
+                self._supervise_writes(progress, is_final, uses_tasks, repeats_failures)
+            except Exception as error:
+                self._report_failure(error, start_time, progress.locked_seconds)
+                return
+            self._error, self._failure_time, self._retry_time = None, inf, -inf
+            names = self._fetch_names()
+            changed_names = self.series.list_changed_names(names)
+            if failed_names := {name for name in changed_names if self.series.find_failure(names, name)}:
+                failures = [self.series.failures[name] for name in failed_names]
+                if any(item.needs_tasks for item in failures) and progress.start_time is None:
+                    self._retry_time = time.monotonic() + min(RETRY_SECONDS, 2 * POLL_SECONDS)
+                message = self.series.describe_unsaved_names(names, failed_names, None)
+                self._session.checkpoint_error = message
+                if not all(item.needs_tasks for item in failures):
+                    self._warn_once(message)
+            else:
+                self._session.checkpoint_error = ""
+
+    def _supervise_writes(
+        self, progress: _TaskProgress, is_final: bool, uses_tasks: bool, repeats_failures: bool
+    ) -> None:
+        """The client writes while the tasks have to wait or cannot run. They cancel it if they can begin."""
+        probe = StoreProbe(self.store, FINAL_STORE_TIMEOUT if is_final else STORE_TIMEOUT)
+        tasks = client = None
+        with ExitStack() as cancellations:
+            if uses_tasks and self._can_commit():
+                tasks = BackgroundWrite(partial(self._write_with_tasks, progress, is_final, repeats_failures))
+                cancellations.callback(tasks.is_cancelled.set)
+            while not self._is_closed.is_set():
+                if tasks is not None and tasks.has_finished.wait(POLL_SECONDS):
+                    try:
+                        return tasks.get_result()
+                    except _TasksUnavailableError:
+                        tasks = None
+                    except NodeLostError:
+                        if self._can_commit():
+                            raise
+                if tasks is not None and not self._can_commit():
+                    tasks.is_cancelled.set()
+                    tasks = None
+                if tasks is not None and progress.start_time is not None:
+                    if client is not None:
+                        client.is_cancelled.set()
+                        client = None
+                elif tasks is None or progress.is_delayed.is_set():
+                    if tasks is not None:
+                        self._cancel_near_deadline()
+                    if client is None:
+                        client = BackgroundWrite(partial(self._write_from_client, repeats_failures))
+                        cancellations.callback(client.is_cancelled.set)
+                    if client.has_finished.wait(0 if tasks else POLL_SECONDS) and (
+                        client.get_result() or tasks is None or not self._needs_tasks()
+                    ):
+                        return None
+                probe.check_store()
+        raise CancelledError
+
+    def _needs_tasks(self) -> bool:
+        names = self._fetch_names()
+        failures = [self.series.find_failure(names, name) for name in self.series.list_changed_names(names)]
+        return any(item and item.needs_tasks for item in failures)
+
+    def _is_cancellation_due(self) -> bool:
+        names, view = self._fetch_names(), self._session.channel.view
+        if view is None or not self.series.list_unsaved_names(names):
+            return False
+        lead = self.series.estimate_lead(names, len(view.members))
+        return time.time() >= find_cancellation_deadline(view, self._address) - lead
+
     def _cancel_near_deadline(self) -> None:
-        if self._has_changes() and self._is_deadline_near():
+        if self._is_cancellation_due():
             message = (
                 f"cancelled because the wall time is near, and checkpoint={self.store.url!r} lacks published "
                 "values, which are now being written"
             )
             self._session.channel.cancel_launches(ClusterError(message))
 
-    def _commit_program(self) -> bool:
+    def _write_from_client(self, repeats_failures: bool, is_cancelled: threading.Event) -> bool:
+        """Return whether a checkpoint was written. It does not restart the interval, and prunes nothing."""
+        fetch_blocks = partial(fetch_committed_blocks, self._session.channel, is_cancelled)
+        has_setups = bool(registered_setups.get(self._session))
+        method = WriteMethod(
+            lambda: closing(ClientWrite(fetch_blocks, self.store, is_cancelled, has_setups)),
+            lambda: nullcontext(self._fetch_names()),
+            is_cancelled,
+            lambda failure: failure.needs_tasks or (not repeats_failures and self._is_skipped(failure)),
+            reads_unchanged=False,
+        )
+        if (written := self.series.write_changes(method)) is not None:
+            self._record_checkpoint(written)
+        return written is not None
+
+    def _write_with_tasks(
+        self, progress: _TaskProgress, is_final: bool, repeats_failures: bool, is_cancelled: threading.Event
+    ) -> None:
+        session, series, names = self._session, self.series, self._fetch_names()
+        is_last, start_time = self._is_deadline_near(names), time.monotonic()
+        is_retry = all(series.find_failure(names, name) for name in series.list_changed_names(names))
+        hold_updates = []
+
+        @contextmanager
+        def open_names() -> Iterator[CommittedNames]:
+            nonlocal start_time
+            wait_time = time.monotonic()
+            with self._pause_program(progress, is_final, is_cancelled):
+                start_time += (lock_time := time.monotonic()) - wait_time
+                progress.start_time = lock_time
+                try:
+                    with session.waiter.isolate_errors(FaultHistory(session)):
+                        session.waiter.observer = _LaunchCanceller(session.channel, is_cancelled)
+                        yield self._fetch_names()
+                    hold_updates.append(plan_hold_update(session))
+                finally:
+                    progress.locked_seconds += time.monotonic() - lock_time
+
+        method = WriteMethod(
+            # A damaged resumed array does not prevent the checkpoint. Near the deadline, none is read.
+            lambda: nullcontext(
+                TaskWrite(session, self.store, True, "skip" if is_last or is_retry else "record")
+            ),
+            open_names,
+            is_cancelled,
+            lambda failure: not repeats_failures and self._is_skipped(failure),
+            reads_unchanged=not is_retry,
+        )
+        written = series.write_changes(method)
+        for update_holds in hold_updates:
+            update_holds()
+        if written is None:
+            return
+        seconds, view = time.monotonic() - start_time, session.channel.view
+        series.record_duration(seconds, written.manifest.written_bytes, len(view.members) if view else 1)
+        self._record_checkpoint(written)
+        if "" not in written.manifest.unverified_arrays.values():  # A prune would read them in this process.
+            self._prune_store()
+        now = time.monotonic()
+        self._due_time = now + max(self._settings.interval, (now - start_time) / MAX_TIME_FRACTION)
+
+    @contextmanager
+    def _pause_program(
+        self, progress: _TaskProgress, is_final: bool, is_cancelled: threading.Event
+    ) -> Iterator[None]:
+        """Hold the session's lock, once the program's launches have committed."""
+        while not self._session.lock.acquire(timeout=POLL_SECONDS):
+            progress.is_delayed.set()
+            if is_cancelled.is_set():
+                raise CancelledError
+        try:
+            if is_cancelled.is_set() or not self._commit_program(progress, is_final, is_cancelled):
+                raise _TasksUnavailableError
+            yield
+        finally:
+            self._session.lock.release()
+
+    def _commit_program(self, progress: _TaskProgress, is_final: bool, is_cancelled: threading.Event) -> bool:
         """Return whether the program's launches have committed. Their errors are left to its own threads."""
-        session, channel, is_last = self._session, self._session.channel, self._is_deadline_near()
+        session, channel = self._session, self._session.channel
         # A sync point would store a result that may not fit, or keep the lock from the reads beside a block.
-        if (session.forwarder.awaits_consumer or session.queue.has_pending_block) and not is_last:
+        has_held_launches = session.forwarder.awaits_consumer or session.queue.has_pending_block
+        if has_held_launches and not (is_final or self._is_cancellation_due()):
             return False
         delivery, session.waiter.delivery = session.waiter.delivery, ErrorDelivery()
         request = SyncRequest(SyncLevel.COMMITTED)
@@ -220,12 +509,11 @@ class Checkpointer:
             while not session.backend.wait_until(
                 lambda: request.is_done or channel.failure is not None or not session.is_usable, POLL_SECONDS
             ):
-                if self._is_closed.is_set():
+                progress.is_delayed.set()
+                if is_cancelled.is_set():
                     return False
-                self._cancel_near_deadline()
-                self._start_client_write()
             if channel.failure is not None:
-                if not self._is_deadline_near():
+                if not (is_final or self._is_cancellation_due()):
                     return False
                 session.commit()
         except Exception as error:
@@ -238,182 +526,10 @@ class Checkpointer:
             session.waiter.delivery = delivery
         return True
 
-    def write_if_due(self) -> None:
-        """Call this after a change of the published names. It raises if the wall time has ended the write."""
-        self._publication_time = time.time()
-        if self._retry_time == inf:
-            self._retry_time = -inf
-        self._write_due_changes()
-        error, self._deadline_error = self._deadline_error, None
-        if error is not None:
-            raise error
-
-    def _write_due_changes(self) -> None:
-        with self._session.lock:
-            if self._is_closed.is_set() or not self._is_due():
-                return
-            if self._commit_program():
-                self.write_changes()
-            else:
-                self._start_client_write()
-
-    def _start_client_write(self) -> None:
-        """The tasks of a checkpoint would have to wait. A write by tasks cancels this one if it can begin."""
-        with self._client_publication_lock:
-            is_running = self._client_thread is not None and self._client_thread.is_alive()
-            if not (is_running or self._is_writing or self._is_closed.is_set()):
-                self._is_client_write_cancelled = threading.Event()
-                self._client_thread = threading.Thread(
-                    target=self._run_client_write,
-                    args=[self._is_client_write_cancelled],
-                    name="reorder-checkpoint-write",
-                    daemon=True,
-                )
-                self._client_thread.start()
-
-    def _cancel_client_write(self) -> None:
-        """Once this has returned, that write publishes nothing."""
-        with self._client_publication_lock:
-            self._is_client_write_cancelled.set()
-
-    def _run_client_write(self, is_cancelled: threading.Event) -> None:
-        try:
-            table = self._session.channel.fetch_committed_values().result(RETRY_SECONDS)
-            items = sorted(item for item in table.items() if item[0].startswith(PUBLISHED_PREFIX))
-            if (digests := self._compute_digests(items)) not in (
-                self._record.digests,
-                self._unreadable_digests,
-            ):
-                self._check_other_clusters()
-                has_setups = bool(registered_setups.get(self._session))
-                write = ClientWrite(self._session.channel, self.store, is_cancelled, has_setups)
-                with closing(write):
-                    self._write_from_client(write, table, digests, is_cancelled)
-        except FileReferenceError:
-            self._unreadable_digests = digests
-        except DiscardedArrayError:
-            pass  # A name has been published again.
-        except Exception as error:
-            if not is_cancelled.is_set():
-                self._report_failure(error)
-
-    def _write_from_client(
-        self,
-        write: ClientWrite,
-        table: dict[str, Value],
-        digests: dict[str, str],
-        is_cancelled: threading.Event,
-    ) -> None:
-        session, store, record = self._session, self.store, self._record
-        old_documents = write.parent.values if write.parent and write.parent.number == record.number else {}
-        encoder, documents, unchanged_keys = ValueEncoder(write.read_array), {}, set[str]()
-        for name in (name for name in digests if PUBLISHED_PREFIX + name in table):
-            value, key_count = join_registers(*view_values(session, table, name)), len(encoder.arrays)
-            if self._is_encodable(name, value, ValueEncoder(write.read_array)):
-                documents[name] = encoder.encode_value(value, name)
-                # Equal documents have the same key at each position.
-                is_same_document = json.dumps(documents[name]) == json.dumps(old_documents.get(name))
-                if is_same_document and digests[name] == record.digests.get(name):
-                    unchanged_keys.update(list(encoder.arrays)[key_count:])
-        with write.clean_up():
-            entries = write.write_objects(encoder.arrays, unchanged_keys)
-            with self._client_publication_lock:
-                # A displaced client must not supersede the checkpoint of the next driver.
-                is_current = session.is_usable and not is_cancelled.is_set()
-                if is_current and (manifest := write.create_manifest(documents, entries, is_exclusive=True)):
-                    self._record_manifest(store, manifest)
-                    add_refill_sources(session.channel, store, manifest, encoder.arrays)
-                    self._record = replace(record, number=manifest.number, digests=digests)
-                    cluster_records.write_cluster_record(store, self._cluster_id, self._record)
-
-    def follow_explicit_checkpoint(self, url: Any, options: Mapping[str, Any] | None) -> None:
-        """The next cluster resumes an automatic checkpoint, which must not be older than one at its url."""
-        if open_block_store(url, options).url == self.store.url:
-            self._due_time = self._retry_time = -inf
-            self._write_due_changes()
-
-    def write_changes(self) -> bool:
-        """Return False after a failure, which is logged. The program's launches must have committed."""
-        is_last, self._deadline_error = self._is_deadline_near(lead_count=2), None
-        try:
-            self._write_names()
-        except Exception as error:
-            if is_last and isinstance(error, ClusterError) and type(error) is not _SupersededError:
-                self._deadline_error = copy.copy(error)  # Its traceback would keep arrays alive.
-            self._report_failure(error)
-            return False
-        return True
-
-    def _write_names(self) -> None:
-        session = self._session
-        with session.lock, session.waiter.isolate_errors(FaultHistory(session)):
-            if not self._has_changes():
-                return
-            start_time, self._is_writing, interval = time.monotonic(), True, 0.0
-            try:
-                self._cancel_client_write()
-                self.restore_lost_names()
-                digests = self._compute_digests()
-                self._check_other_clusters()
-                values = {name: get_published(session, name) for name in session.get_published_names()}
-                values = {
-                    name: item
-                    for name, item in values.items()
-                    if self._is_encodable(name, item, ValueEncoder())
-                }
-                manifest = self._write_values(self.store, values)
-                nbytes = describe_checkpoint(manifest).nbytes
-                self._record = record = replace(
-                    self._record,
-                    number=manifest.number,
-                    digests=digests,
-                    max_write_seconds=max(self._record.max_write_seconds, time.monotonic() - start_time),
-                    max_write_bytes=max(self._record.max_write_bytes, nbytes),
-                )
-                cluster_records.write_cluster_record(self.store, self._cluster_id, record)
-                interval = self._settings.interval
-                if "" not in manifest.unverified_arrays.values():  # A prune would read them in this process.
-                    self._prune_store()
-            finally:
-                self._is_writing, now = False, time.monotonic()
-                self._due_time = now + max(interval, (now - start_time) / MAX_TIME_FRACTION)
-
-    def _check_other_clusters(self) -> None:
-        """A cluster that was left running must not supersede the later values of its successor."""
-        number = cluster_records.find_foreign_number(self.store, self._cluster_id, self._record.number)
-        if number and read_manifest(self.store, number).time.timestamp() > self._publication_time:
-            raise _SupersededError(
-                f"The published names were not written to checkpoint={self.store.url!r}, because another "
-                f"cluster has since written checkpoint number {number} there. Call client.checkpoint with "
-                "another URL to keep them, or publish a name to supersede that checkpoint."
-            )
-
-    def _is_encodable(self, name: str, value: Any, encoder: ValueEncoder) -> bool:
-        """One value that the format cannot hold must not cost the others their checkpoint."""
-        try:
-            encoder.encode_value(value, name)
-        except TypeError as error:
-            self._warn_once(f"The checkpoints at {self.store.url} omit the published name {name!r}: {error}")
-            return False
-        return True
-
-    def _write_values(self, store: BlockStore, values: dict[str, Any]) -> Manifest:
-        """A damaged resumed array does not prevent the checkpoint. Near the deadline, none is read."""
-        encoder = ValueEncoder()
-        documents = {name: encoder.encode_value(value, name) for name, value in values.items()}
-        is_last = store is self.store and self._is_deadline_near(lead_count=2)
-        check: RestoredCheck = "skip" if is_last else "record"
-        manifest = write_arrays(
-            self._session, store, documents, encoder.arrays, True, check, is_exclusive=True
-        )
-        self._record_manifest(store, manifest)
-        return manifest
-
-    def _record_manifest(self, store: BlockStore, manifest: Manifest) -> None:
-        cluster_records.mark_automatic(store, manifest.number, self._cluster_id)
-        if store is self.store:
-            record_latest_checkpoint(self._session, store, describe_checkpoint(manifest))
-            self._session.checkpoint_error = ""
+    def _record_checkpoint(self, written: WrittenCheckpoint) -> None:
+        record_latest_checkpoint(self._session, self.store, describe_checkpoint(written.manifest))
+        register_refill_sources(self._session, self.series, written.manifest, written.names)
+        self.series.record_checkpoint(written.manifest)
 
     def _prune_store(self) -> None:
         try:
@@ -424,80 +540,27 @@ class Checkpointer:
         except Exception as error:
             self._warn_once(f"Old checkpoints at {self.store.url} could not be pruned: {error!r}")
 
-    def write_live_arrays(self) -> None:
-        """Stand in for a durable sync, and raise if that fails. The caller holds the lock."""
-        session, settings = self._session, self._settings
-        session.sync()
-        self._write_names()
-        excluded_keys = {*session.faults.get_unheld_keys(), *session.registers.published}
-        registers = [item for item in session.get_registers() if item.key not in excluded_keys]
-        arrays: dict[str, Array] = label_registers(registers, session, {})
-        store = open_block_store(f"{settings.url.rstrip('/')}/{DURABLE_DIRECTORY}", settings.options or None)
-        if arrays:
-            self._write_values(store, arrays)
-            cluster_records.prune_automatic(store)
-
-    def _report_failure(self, error: Exception) -> None:
-        if type(error) is _SupersededError:
-            self._retry_time, self._session.checkpoint_error = inf, str(error)
-            _logger.warning("%s", error)
-            return
-        self._retry_time = time.monotonic() + RETRY_SECONDS
-        self._session.checkpoint_error = message = (
-            f"The checkpoint at {self.store.url} has failed, and will be tried again. "
-            f"{type(error).__name__}: {error}"
-        )
-        if self._session.is_usable:
+    def _report_failure(self, error: Exception, start_time: float, locked_seconds: float = 0.0) -> None:
+        self._error, self._failure_time = error.with_traceback(None), min(self._failure_time, start_time)
+        if isinstance(error, SupersededError):
+            self._retry_time = inf
+            message = (
+                f"The published names were not written to checkpoint={self.store.url!r}, because {error}."
+            )
+        else:
+            self._retry_time = time.monotonic() + max(RETRY_SECONDS, locked_seconds / MAX_TIME_FRACTION)
+            message = (
+                f"The checkpoint at {self.store.url} has failed, and will be tried again. "
+                f"{type(error).__name__}: {error}"
+            )
+        self._session.checkpoint_error = message
+        if self._session.is_usable and not self._is_closed.is_set():
             _logger.warning("%s", message)
 
     def _warn_once(self, message: str) -> None:
         if message not in self._reported_messages:
             self._reported_messages.add(message)
             _logger.warning("%s", message)
-
-    def stop_thread(self) -> None:
-        self._is_closed.set()
-        self._cancel_client_write()
-        if final_writers.get(self._certificate) == self.close:
-            del final_writers[self._certificate]
-
-    def write_committed_changes(self) -> bool:
-        """Write without tasks, for a cluster with too few nodes to commit. Return False if changes remain."""
-        self.stop_thread()
-        view = self._session.channel.view
-        if self._has_changes() and view and view.members:
-            self._run_client_write(threading.Event())
-        return not self._has_changes()
-
-    def close(self) -> bool | None:
-        """Write the last changes. Return whether that succeeded, or None if this client is not the driver.
-
-        An error of the program stays pending.
-        """
-        if self._is_closed.is_set() or os.getpid() != self._pid:
-            return None
-        self.stop_thread()
-        session, view = self._session, self._session.channel.view
-        if not session.is_usable:
-            return None
-        if not self._has_changes():
-            return True
-        has_quorum = session.channel.seconds_without_quorum <= 2.0
-        if not has_quorum or not view or len(view.members) < view.replica_count:
-            if not (is_written := has_quorum and self.write_committed_changes()):
-                _logger.warning("The cluster cannot commit, so %s lacks its last changes.", self.store.url)
-            return is_written
-        with session.lock:
-            try:
-                session.commit()
-            except Exception as error:
-                session.waiter.delivery.untrack_error(error)
-                session.waiter.delivery.unraised_error = error
-            return self.write_changes()
-
-
-def _get_name(key: str) -> str:
-    return key.removeprefix(PUBLISHED_PREFIX).partition(PART_SEPARATOR)[0]
 
 
 def _has_cluster_ended(record: ClusterRecord) -> bool:

@@ -7,7 +7,9 @@ import base64
 import datetime
 import json
 import math
-from collections.abc import Callable
+import re
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from decimal import Decimal
 from pathlib import Path, PurePath
 from typing import Any
@@ -47,7 +49,25 @@ def _get_time_zone(value: Any) -> Any:
     """Return the name of the zone of a time or an index, its fixed offset, or None."""
     if (zone := value.tzinfo) is None:
         return None
-    return getattr(zone, "key", None) or getattr(zone, "zone", None) or zone.utcoffset(None)
+    name = getattr(zone, "key", None) or getattr(zone, "zone", None) or _find_dateutil_zone(repr(zone))
+    if (description := name or zone.utcoffset(None)) is None:
+        raise TypeError(f"a checkpoint cannot store the time zone {zone!r}; use one of zoneinfo")
+    return description
+
+
+def _find_dateutil_zone(text: str) -> str | None:
+    """Return the name of the zone in a text such as tzfile('/usr/share/zoneinfo/Europe/Paris')."""
+    match = re.search(r"tzfile\('(?:.*/zoneinfo/)?([^/].*)'\)", text)
+    return match[1] if match else None
+
+
+def _make_extension_dtype(name: str) -> Any:
+    """In an old checkpoint, name can hold the repr of a time zone of dateutil."""
+    if not (match := re.fullmatch(r"datetime64\[(\w+), (tz(?:utc|offset|file|local)\(.*\))\]", name)):
+        return pd.api.types.pandas_dtype(name)
+    offset = re.search(r", (-?\d+)\)$", match[2])
+    zone = _find_dateutil_zone(match[2]) or datetime.timedelta(seconds=int(offset[1]) if offset else 0)
+    return pd.DatetimeTZDtype(match[1], _make_time_zone(zone))
 
 
 def _make_time_zone(zone: Any) -> datetime.tzinfo | None:
@@ -68,7 +88,10 @@ def _make_dtype(code: str, metadata: Any) -> np.dtype[Any]:
 
 def _make_pandas_index(values: Any, name: Any, frequency: str | None) -> Any:
     index = pd.Index(values, values.dtype, name=name, tupleize_cols=False)
-    return index if frequency is None else type(index)(index, freq=frequency)
+    if frequency is not None:
+        with suppress(ValueError):  # In an old checkpoint, it can be the name of another offset.
+            return type(index)(index, freq=frequency)
+    return index
 
 
 def _make_multi_index(levels: Any, codes: Any, names: Any, name: Any) -> Any:
@@ -131,7 +154,8 @@ _CONSTRUCTORS: dict[str, Callable[..., Any]] = {
     "ExtensionArray": lambda values, dtype: pd.array(values, dtype),
     "CategoricalDtype": pd.CategoricalDtype,
     "StringDtype": lambda na_value: pd.StringDtype(na_value=na_value),
-    "ExtensionDtype": pd.api.types.pandas_dtype,
+    "ExtensionDtype": _make_extension_dtype,
+    "DatetimeTZDtype": lambda unit, zone: pd.DatetimeTZDtype(unit, _make_time_zone(zone)),
     "numcodecs": numcodecs.get_codec,
     "zarr_codec": lambda document: get_codec_class(document["name"]).from_dict(document),
     **{tag: function for function, tag in _XARRAY_TAGS.items()},
@@ -217,6 +241,8 @@ def _describe_pandas_value(value: Any) -> tuple[Any, ...] | None:
         return "CategoricalDtype", value.categories, value.ordered
     if isinstance(value, pd.StringDtype):
         return "StringDtype", value.na_value
+    if isinstance(value, pd.DatetimeTZDtype):
+        return "DatetimeTZDtype", value.unit, _get_time_zone(pd.Timestamp(0, tz=value.tz))
     return ("ExtensionDtype", str(value)) if isinstance(value, pd.api.extensions.ExtensionDtype) else None
 
 
@@ -229,8 +255,11 @@ def _describe_pandas_index(index: Any) -> tuple[Any, ...]:
     if isinstance(index, xr.CFTimeIndex):
         return "CFTimeIndex", np.asarray(index), index.name
     has_frequency = isinstance(index, pd.DatetimeIndex | pd.TimedeltaIndex) and index.freq is not None
-    # The name of an offset with holidays does not describe it.
-    is_named = has_frequency and not getattr(index.freq, "holidays", ()) and index.freqstr[0] not in "<C"
+    is_named = False
+    with suppress(
+        ValueError
+    ):  # The name of an offset omits its holidays, its hours or its lack of a weekday.
+        is_named = has_frequency and pd.tseries.frequencies.to_offset(index.freqstr) == index.freq
     values = np.asarray(index) if isinstance(index.dtype, np.dtype) else index.array
     return "Index", values, index.name, index.freqstr if is_named else None
 
@@ -250,13 +279,29 @@ def _describe_extension_array(values: Any) -> tuple[Any, ...]:
 
 
 class ValueEncoder:
-    def __init__(self, read_objects: Callable[[Array], NDArray[Any]] = Array.compute) -> None:
+    def __init__(
+        self,
+        read_objects: Callable[[Array], NDArray[Any]] = Array.compute,
+        is_key_reserved: Callable[[str], bool] = lambda key: False,
+    ) -> None:
         """read_objects returns the values of an Array with dtype=object, which its document holds."""
-        self._read_objects = read_objects
+        self._read_objects, self._is_key_reserved = read_objects, is_key_reserved
         self.arrays: dict[str, Array | NDArray[Any]] = {}
         """By a key that the same place in the same object has in the next checkpoint too."""
         self._keys: dict[int, str] = {}
         self._path_counts: dict[str, int] = {}
+
+    def encode_document(self, value: Any, name: str) -> Any:
+        """Like encode_value, but also raise TypeError if the result could not be restored."""
+        document = json.loads(json.dumps(self.encode_value(value, name)))
+        try:
+            decode_value(None, document, lambda key, tiles: self.arrays[key])
+        except Exception as error:
+            raise TypeError(
+                f"{name!r} holds a value that could not be restored from a checkpoint ({error!r}); remove "
+                "it, or convert it to numbers, strings or arrays"
+            ) from error
+        return document
 
     def encode_value(self, value: Any, path: str) -> Any:
         if (
@@ -305,15 +350,35 @@ class ValueEncoder:
     def _add_array(self, array: Array | NDArray[Any], path: str) -> str:
         if id(array) not in self._keys:
             key = path
-            while key in self.arrays:
+            while key in self.arrays or self._is_key_reserved(key):
                 self._path_counts[path] = count = self._path_counts.get(path, 0) + 1
                 key = f"{path}#{count}"
             self._keys[id(array)], self.arrays[key] = key, array
         return self._keys[id(array)]
 
 
-def decode_value(session: Session, document: Any, open_array: Callable[[str, Grid | None], Any]) -> Any:
-    """open_array returns an Array with the given tiles, or a NumPy array for None."""
+def iterate_array_keys(document: Any, read_array: Callable[[str], NDArray[Any]] | None) -> Iterator[str]:
+    """Yield the keys that document refers to, in order. Without read_array, those of distributed arrays."""
+    if not isinstance(document, list) or not document:
+        return
+    if document[0] == "array" or (document[0] == "numpy_array" and read_array):
+        yield document[1]
+        return
+    if document[0] == "object_array" and read_array:
+        text = decode_value(None, document[2], lambda key, tiles: read_array(key)).tobytes()
+        if b'array",' in text:
+            yield from iterate_array_keys(["list", *json.loads(text)], read_array)
+    for item in document[1:]:
+        yield from iterate_array_keys(item, read_array)
+
+
+def decode_value(
+    session: Session | None, document: Any, open_array: Callable[[str, Grid | None], Any]
+) -> Any:
+    """open_array returns an Array with the given tiles, or a NumPy array for None.
+
+    Without session, an Array with dtype=object is returned as a NumPy array.
+    """
     if not isinstance(document, list):
         return document
     tag, *arguments = document
@@ -328,6 +393,8 @@ def decode_value(session: Session, document: Any, open_array: Callable[[str, Gri
     if tag == "dict":
         return dict(zip(values[::2], values[1::2], strict=True))
     if tag == "distributed_objects":
+        if session is None:
+            return values[0]
         return upload_array(
             session, "restore", values[0], normalize_chunks(values[1], values[0].shape, values[0].dtype)
         )

@@ -5,10 +5,11 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 import xarray as xr
+from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.driver.frontend.session import Session, get_session
-from reorder.files.checkpoints.arrays import CheckpointSource
+from reorder.files.checkpoints.arrays import ArrayEntry, CheckpointSource
 from reorder.files.checkpoints.catalog import CheckpointRecord, Manifest, describe_checkpoint
 from reorder.files.checkpoints.restoring import open_array, open_checkpoint
 from reorder.files.checkpoints.writing import write_arrays
@@ -43,7 +44,7 @@ def write_checkpoint(
     if names := [name for name in values if not isinstance(name, str)]:
         raise TypeError(f"each name in values must be a str, not {names[0]!r}")
     encoder = ValueEncoder()
-    documents = {name: encoder.encode_value(value, name) for name, value in values.items()}
+    documents = {name: encoder.encode_document(value, name) for name, value in values.items()}
     for key, array in encoder.arrays.items():
         if isinstance(array, Array) and array.session is not session:
             raise ValueError(f"{key!r} belongs to another client")
@@ -58,14 +59,22 @@ def record_latest_checkpoint(session: Session, store: BlockStore, checkpoint: Ch
     session.waiter.latest_checkpoint = f"number {checkpoint.number} of {time} at {store.url}"
 
 
-def _decode_values(session: Session, store: BlockStore, manifest: Manifest) -> dict[str, Any]:
+def read_numpy_array(store: BlockStore, entry: ArrayEntry) -> NDArray[Any]:
+    return CheckpointSource(store, entry)[get_region_slices(make_full_region(entry.layout.shape))]
+
+
+def decode_values(
+    session: Session,
+    store: BlockStore,
+    manifest: Manifest,
+    is_selected: Callable[[str], bool] = lambda _: True,
+) -> dict[str, Any]:
     def open_entry(key: str, tiles: Grid | None) -> Any:
         entry = manifest.arrays[key]
-        if tiles is None:
-            return CheckpointSource(store, entry)[get_region_slices(make_full_region(entry.layout.shape))]
-        return open_array(session, store, entry, tiles)
+        return read_numpy_array(store, entry) if tiles is None else open_array(session, store, entry, tiles)
 
-    return {name: decode_value(session, document, open_entry) for name, document in manifest.values.items()}
+    documents = manifest.values.items()
+    return {name: decode_value(session, item, open_entry) for name, item in documents if is_selected(name)}
 
 
 def restore(
@@ -81,7 +90,7 @@ def restore(
     """
     session, store = get_session(), open_block_store(url, storage_options)
     with session.get_lock():  # Until the arrays exist, the sync of another thread would end the hold.
-        return _decode_values(session, store, open_checkpoint(session, store, number, None))
+        return decode_values(session, store, open_checkpoint(session, store, number, None))
 
 
 def publish_checkpoint(
@@ -98,8 +107,8 @@ def publish_checkpoint(
     manifest = open_checkpoint(session, store, number, owner)
     values = {
         name: value
-        for name, value in _decode_values(session, store, manifest).items()
-        if is_selected(name) and isinstance(value, Array | xr.DataArray | xr.Dataset | xr.DataTree)
+        for name, value in decode_values(session, store, manifest, is_selected).items()
+        if isinstance(value, Array | xr.DataArray | xr.Dataset | xr.DataTree)
     }
     publish_references(session, values)
     return describe_checkpoint(manifest)

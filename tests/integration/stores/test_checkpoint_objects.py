@@ -1,10 +1,14 @@
 """Checkpoints in an object store."""
 
+import errno
+
 import numpy as np
 import pytest
 import xarray as xr
+from botocore.exceptions import ClientError, EndpointConnectionError
 
 import reorder as ro
+from reorder.files.checkpoints.catalog import read_catalog
 from reorder.files.checkpoints.maintenance import prune_checkpoints, verify_checkpoint
 from reorder.files.object_store.block_store import open_block_store
 from tests.integration.stores.s3_requests import SECRET, read_objects, request_hooks
@@ -58,3 +62,36 @@ def test_lost_blocks_are_refilled_with_the_credentials_of_the_checkpoint(url, op
         cluster.kill_node(0)
         np.testing.assert_array_equal(array.compute(), VALUES)
         assert client.get_stats()["refills"]
+
+
+@pytest.mark.long
+def test_later_client_reads_a_resumed_name_with_the_checkpoint_options(url, options):
+    settings = {"executors_per_node": 1, "checkpoint": url, "checkpoint_options": options}
+    with ro.LocalCluster(1, "256MiB", **settings) as cluster, ro.connect(cluster) as client:
+        client.publish("a", ro.asarray(VALUES, chunks=(16, -1)))
+    with ro.LocalCluster(1, "256MiB", **settings) as cluster:
+        for _ in range(2):
+            with ro.connect(cluster) as client:
+                np.testing.assert_array_equal(client.get_published("a"), VALUES)
+    assert read_catalog(open_block_store(url, options)).checkpoint_numbers == [1]
+
+
+@pytest.mark.parametrize(
+    ("error", "expected_errno"),
+    [
+        (EndpointConnectionError(endpoint_url="http://127.0.0.1"), errno.EIO),
+        (ClientError({"ResponseMetadata": {"HTTPStatusCode": 507}}, "PutObject"), errno.ENOSPC),
+        (ClientError({"Error": {"Code": "QuotaExceeded"}}, "PutObject"), errno.ENOSPC),
+    ],
+)
+def test_errors_of_the_store_are_os_errors(url, options, monkeypatch, error, expected_errno):
+    def raise_error(*arguments):
+        raise error
+
+    store = open_block_store(url, options)
+    for name in ("upload_object", "delete_objects"):
+        monkeypatch.setattr(store._client, name, raise_error)
+    for send_request in (lambda: store.put_object("key", [b""]), lambda: store.delete_objects(["key"])):
+        with pytest.raises(OSError, match=url) as info:
+            send_request()
+        assert info.value.errno == expected_errno

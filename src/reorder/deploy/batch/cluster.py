@@ -195,7 +195,7 @@ class BatchCluster:
             write_job_table(
                 self._directory, msgspec.json.encode(JobTable(replica_count=settings.replica_count))
             )
-            self._standby_writer = StandbyWriter(self.address, self.connection)
+            self._standby_writer = StandbyWriter(self.address, self.connection, self._launcher)
             stack.callback(self._standby_writer.close)
             arguments = ControllerArguments(
                 self._template, self.connection, settings.replica_count, self._owner_pid, self._launcher.pid

@@ -4,6 +4,7 @@ An array is one register. Any other object is a register with its pickle, and on
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import cast
 
 from reorder.driver.call_site import escape_surrogates
 from reorder.driver.frontend.atomic import apply_steps
@@ -75,10 +76,10 @@ def copy_values(session: FrontEnd, name: str) -> tuple[list[Register], bool]:
     return registers, values[0].origin.operation == _OBJECT_OPERATION
 
 
-def view_values(session: FrontEnd, table: Mapping[str, Value], name: str) -> tuple[list[Register], bool]:
-    """Like copy_values for a rename table, without a launch. The registers keep no version alive."""
+def view_values(table: Mapping[str, Value], name: str) -> tuple[list[Register], bool]:
+    """Like copy_values for a rename table, without a launch. The registers only describe the values."""
     values, is_object = select_values(table, name)
-    return [Register(session, "", value) for value in values], is_object
+    return [Register(cast(FrontEnd, None), "", value) for value in values], is_object
 
 
 def select_values(table: Mapping[str, Value], name: str) -> tuple[list[Value], bool]:

@@ -1,7 +1,7 @@
 """The source that reads an array of a checkpoint, and the kernel that writes one."""
 
 from collections import deque
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from dataclasses import dataclass
 from functools import lru_cache
 from typing import Any
@@ -24,6 +24,7 @@ from reorder.files.checkpoints.objects import (
     split_ids,
     verify_frames,
 )
+from reorder.files.checkpoints.threads import RequestPool
 from reorder.primitives.block_store import BlockStore
 from reorder.primitives.execution import TaskContext, send_result
 from reorder.protocol.grid import (
@@ -117,7 +118,7 @@ class CheckpointSource:
         values = out if out.dtype == layout.dtype else np.empty(out.shape, layout.dtype)
         parts = split_region(layout.boxes, region)
         if self.store.is_remote and len(parts) > 1:
-            with ThreadPoolExecutor(MAX_CONCURRENT_OBJECTS, "reorder-checkpoint") as pool:
+            with RequestPool(MAX_CONCURRENT_OBJECTS) as pool:
                 list(pool.map(read_part, parts))
         else:
             list(map(read_part, parts))
@@ -150,7 +151,7 @@ class CheckpointVerifier:
     entry: ArrayEntry
 
     def __call__(self, context: TaskContext, values: NDArray[Any]) -> None:
-        with ThreadPoolExecutor(MAX_CONCURRENT_OBJECTS, "reorder-checkpoint") as pool:
+        with RequestPool(MAX_CONCURRENT_OBJECTS) as pool:
             reports = pool.map(self._verify_box, split_region(self.entry.layout.boxes, context.region))
             send_result(msgpack.encode(list(reports)))
 
@@ -184,7 +185,7 @@ class CheckpointSink:
         """Encode each box while the requests of others are in flight."""
         values, boxes = np.asarray(values, self.layout.dtype), split_region(self.layout.boxes, region)
         reports, writes = [], deque[Future[BoxReport]]()
-        with ThreadPoolExecutor(MAX_CONCURRENT_OBJECTS, "reorder-checkpoint") as pool:
+        with RequestPool(MAX_CONCURRENT_OBJECTS) as pool:
             parent_objects = pool.map(self._read_parent_object, [box for _, box in boxes])
             for (index, box), parent_object in zip(boxes, parent_objects, strict=True):
                 box_values = _view_part(values, box, region)

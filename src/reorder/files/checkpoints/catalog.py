@@ -26,6 +26,8 @@ FORMAT_NAME = "reorder-checkpoint"
 FORMAT_VERSION = 2
 """Version 1 has no deltas, and is otherwise equal."""
 HOLD_PREFIX = "holds"
+AUTOMATIC_PREFIX = "automatic"
+CLUSTER_PREFIX = "clusters"
 RESERVE_KEY = "reserve"
 RESERVE_BYTES = 256 << 10
 """A prune deletes this object if the store has no space for its manifest."""
@@ -50,6 +52,12 @@ class Manifest(Struct, kw_only=True):
     written_bytes: int = 0
     unverified_arrays: dict[str, str] = {}
     """By key, those whose earlier objects it shares although they were not read, or had the given damage."""
+    writer: str = ""
+    """Of an automatic checkpoint: the id of its cluster. Without it, only the marker has that."""
+    cut_number: int = 0
+    """The commit of that cluster which it stores."""
+    digests: dict[str, str] = {}
+    """Of the description of each value in that cluster, by name."""
 
 
 @dataclass(frozen=True)
@@ -139,7 +147,7 @@ def read_catalog(store: BlockStore) -> Catalog:
     numbers = _list_manifest_numbers(store)
     while True:
         catalog = _interpret_manifests(store, numbers)
-        if (numbers := _list_manifest_numbers(store))[-1:] == catalog.stored_numbers[-1:]:
+        if (numbers := _list_manifest_numbers(store)) == catalog.stored_numbers:
             return catalog
 
 
@@ -173,6 +181,23 @@ def select_number(store: BlockStore, catalog: Catalog, number: int | None) -> in
         message = f"no checkpoint has number={number!r}; the latest are {numbers[-10:]}"
         raise FileNotFoundError(errno.ENOENT, message, store.url)
     return numbers[-1] if number is None else number
+
+
+def list_marked_numbers(store: BlockStore) -> set[int]:
+    """Return the numbers that have the marker of an automatic checkpoint."""
+    return {int(name) for name in store.list_names(AUTOMATIC_PREFIX) if name.isdecimal()}
+
+
+def find_automatic_number(store: BlockStore, catalog: Catalog) -> int | None:
+    """Return the latest automatic checkpoint. Its writer may not have created the marker yet."""
+    if AUTOMATIC_PREFIX not in (names := store.list_names()) and CLUSTER_PREFIX not in names:
+        return None
+    marked_numbers = list_marked_numbers(store)
+    for number in reversed(catalog.checkpoint_numbers):
+        with suppress(CorruptSourceError):
+            if number in marked_numbers or read_manifest(store, number).writer:
+                return number
+    return None
 
 
 def list_holds(store: BlockStore) -> dict[str, int]:

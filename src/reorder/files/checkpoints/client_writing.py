@@ -1,7 +1,8 @@
-"""Writes committed arrays from the client, while a launch of the program would delay a checkpoint's tasks."""
+"""Writes committed arrays without tasks, which a launch may delay, and which need a driver and a commit."""
 
 import threading
-from concurrent.futures import CancelledError, ThreadPoolExecutor
+from collections.abc import Callable
+from concurrent.futures import CancelledError
 from functools import partial
 from typing import Any
 
@@ -10,14 +11,18 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.driver.channel import WAIT_SLICE_SECONDS, Channel
+from reorder.errors import NodeLostError
 from reorder.files.captured_reader import Definitions
 from reorder.files.checkpoints.arrays import ArrayEntry, BoxReport, CheckpointSink
 from reorder.files.checkpoints.restoring import is_checkpoint_source
 from reorder.files.checkpoints.source_process import ProcessPayload, SourceProcesses
+from reorder.files.checkpoints.threads import RequestPool
 from reorder.files.checkpoints.writing import CheckpointWrite
 from reorder.primitives.block_store import BlockStore
+from reorder.primitives.execution import PartReader
 from reorder.primitives.expressions import (
     Expression,
+    Reader,
     Reads,
     Source,
     collect_reads,
@@ -33,15 +38,42 @@ MAX_CONCURRENT_BOXES = 4
 class FileReferenceError(Exception):
     """A read needs the user's code or setup functions, which only an executor provides."""
 
+    def __init__(self) -> None:
+        super().__init__("only tasks can read this value, and they could not run")
+
+
+def fetch_committed_blocks(channel: Channel, is_cancelled: threading.Event, reads: Reads) -> Reader:
+    """Any thread of the driver may call this, without the session's lock."""
+    request, timeout = channel.start_committed_read(reads), channel.settings.recovery_timeout
+    try:
+        while not request.has_finished.wait(WAIT_SLICE_SECONDS):
+            channel.check_running()
+            if is_cancelled.is_set():
+                raise CancelledError
+            if not (channel.view and channel.view.members):
+                raise NodeLostError("no node remains")
+            if channel.seconds_without_quorum > timeout:
+                raise NodeLostError(f"no coordinator majority answered for recovery_timeout={timeout} s")
+    except BaseException:
+        channel.post(partial(request.finish, CancelledError()))
+        raise
+    if request.error is not None:
+        raise request.error
+    return request.reader
+
 
 class ClientWrite(CheckpointWrite):
-    """It needs neither the session's lock nor an executor."""
+    """It needs neither a session nor an executor."""
 
     def __init__(
-        self, channel: Channel, store: BlockStore, is_cancelled: threading.Event, has_setups: bool
+        self,
+        fetch_blocks: Callable[[Reads], Reader],
+        store: BlockStore,
+        is_cancelled: threading.Event,
+        has_setups: bool,
     ) -> None:
-        super().__init__(store, is_incremental=True)
-        self._channel, self._is_cancelled = channel, is_cancelled
+        super().__init__(store, is_incremental=True, restored_check="skip")
+        self._fetch_blocks, self._is_cancelled = fetch_blocks, is_cancelled
         self._has_setups, self._processes = has_setups, SourceProcesses(is_cancelled)
 
     def close(self) -> None:
@@ -65,15 +97,9 @@ class ClientWrite(CheckpointWrite):
     def _read_region(self, expression: Expression, region: Region) -> NDArray[Any]:
         reads: Reads = []
         collect_reads(expression, region, reads)
-        request = self._channel.start_committed_read(reads)
-        while not request.has_finished.wait(WAIT_SLICE_SECONDS) and not self._is_cancelled.is_set():
-            self._channel.check_running()
         if self._is_cancelled.is_set():
-            self._channel.post(partial(request.finish, CancelledError()))
             raise CancelledError
-        if request.error is not None:
-            raise request.error
-        return evaluate_region(expression, region, request.reader)
+        return evaluate_region(expression, region, self._fetch_blocks(reads) if reads else PartReader({}))
 
     def _write_distributed_arrays(
         self, items: list[tuple[CheckpointSink, Array]], shared_entries: dict[str, ArrayEntry]
@@ -84,7 +110,7 @@ class ClientWrite(CheckpointWrite):
 
         expressions = [self._redirect_file_reads(array) for _, array in items]
         reports = []
-        with ThreadPoolExecutor(MAX_CONCURRENT_BOXES, "reorder-checkpoint") as pool:
+        with RequestPool(MAX_CONCURRENT_BOXES) as pool:
             for (sink, _), expression in zip(items, expressions, strict=True):
                 indices = range(sink.layout.box_count)
                 for box_reports in pool.map(partial(write_box, sink, expression), indices):

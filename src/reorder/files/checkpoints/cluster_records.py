@@ -6,13 +6,16 @@ from contextlib import suppress
 import msgspec
 from msgspec import Struct
 
-from reorder.files.checkpoints.catalog import read_catalog
+from reorder.files.checkpoints.catalog import (
+    AUTOMATIC_PREFIX,
+    CLUSTER_PREFIX,
+    list_marked_numbers,
+    read_catalog,
+)
 from reorder.files.checkpoints.maintenance import prune_checkpoints
 from reorder.files.checkpoints.restoring import release_owned_holds
 from reorder.primitives.block_store import BlockStore
 
-CLUSTER_PREFIX = "clusters"
-AUTOMATIC_PREFIX = "automatic"
 KEPT_COUNT = 2
 """Of the automatic checkpoints, so that one remains if the latest is damaged."""
 
@@ -30,6 +33,15 @@ class ClusterRecord(Struct):
     """Of the description of each published value in that checkpoint, by name."""
     max_write_seconds: float = 0.0
     max_write_bytes: int = 0
+    """Of the objects that one write has added to the store."""
+    write_node_count: int = 0
+    """Of the write that took max_write_seconds."""
+    publication_time: float = 0.0
+    """The Unix time of the last publish or unpublish that a writer of this record knew of."""
+    inherited_digests: dict[str, str] = {}
+    """Of the values of a restored backup. They are not in that checkpoint, and may be older."""
+    unacknowledged_digests: dict[str, str] = {}
+    """Of the values whose publish has raised, or "" for an unpublish. The program does not rely on them."""
 
 
 def read_cluster_record(store: BlockStore, cluster_id: str) -> ClusterRecord | None:
@@ -54,28 +66,18 @@ def mark_automatic(store: BlockStore, number: int, cluster_id: str) -> None:
     store.put_object(f"{AUTOMATIC_PREFIX}/{number}", [cluster_id.encode()])
 
 
-def _list_marked_numbers(store: BlockStore) -> set[int]:
-    return {int(name) for name in store.list_names(AUTOMATIC_PREFIX) if name.isdecimal()}
+def read_marker(store: BlockStore, number: int) -> str:
+    """Return the id of the cluster that has written an automatic checkpoint."""
+    return (store.read_object(f"{AUTOMATIC_PREFIX}/{number}") or b"").decode()
 
 
-def find_foreign_number(store: BlockStore, cluster_id: str, known_number: int) -> int | None:
-    """Return the latest automatic checkpoint, if it follows known_number and another cluster wrote it."""
-    if (number := max(_list_marked_numbers(store), default=0)) <= known_number:
-        return None
-    is_own = store.read_object(f"{AUTOMATIC_PREFIX}/{number}") == cluster_id.encode()
-    return None if is_own or number not in read_catalog(store).checkpoint_numbers else number
+def prune_automatic(store: BlockStore, deletes_unfinished: bool = False) -> None:
+    """Delete the automatic checkpoints that are neither recent nor held.
 
-
-def find_resumable_number(store: BlockStore) -> int | None:
-    """Return the latest automatic checkpoint, or else the latest explicit one."""
-    numbers = read_catalog(store).checkpoint_numbers
-    return max(_list_marked_numbers(store).intersection(numbers) or numbers, default=None)
-
-
-def prune_automatic(store: BlockStore) -> None:
-    """Delete the automatic checkpoints that are neither recent nor held."""
-    marked_numbers = _list_marked_numbers(store)
+    With deletes_unfinished, the objects of unfinished writes are deleted even if no checkpoint is.
+    """
+    marked_numbers = list_marked_numbers(store)
     numbers = sorted(marked_numbers.intersection(read_catalog(store).checkpoint_numbers))
-    if old_numbers := set(numbers[:-KEPT_COUNT]):
+    if (old_numbers := set(numbers[:-KEPT_COUNT])) or deletes_unfinished:
         kept_numbers = prune_checkpoints(store, 1, candidate_numbers=old_numbers).kept_numbers
         store.delete_objects([f"{AUTOMATIC_PREFIX}/{item}" for item in marked_numbers - set(kept_numbers)])

@@ -1,7 +1,6 @@
 """Lists, verifies and prunes checkpoints. None of this needs a cluster."""
 
 from collections.abc import Collection, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
@@ -14,6 +13,7 @@ from reorder.files.checkpoints.catalog import (
     Catalog,
     Manifest,
     create_manifest,
+    find_automatic_number,
     get_manifest_key,
     list_abandoned_manifests,
     list_holds,
@@ -31,6 +31,7 @@ from reorder.files.checkpoints.objects import (
     read_header,
     verify_pages,
 )
+from reorder.files.checkpoints.threads import RequestPool
 from reorder.primitives.block_store import BlockStore
 from reorder.protocol.grid import get_cell_region, get_region_shape
 
@@ -66,7 +67,7 @@ def _verify_arrays(
             yield f"{key}: {error}"
             continue
         items = [item for item in enumerate(box_ids) if item[1] not in verified_ids]
-        with ThreadPoolExecutor(MAX_VERIFYING_THREADS, "reorder-checkpoint") as pool:
+        with RequestPool(MAX_VERIFYING_THREADS) as pool:
             messages = pool.map(partial(_verify_box, store, entry.layout), items)
             for (_, object_id), message in zip(items, messages, strict=True):
                 if message is None:
@@ -117,7 +118,8 @@ def prune_checkpoints(
     """Delete all checkpoints except the latest keep and the held ones, and the objects of unfinished writes.
 
     The holds of released_numbers end first. A write that is in progress starts again. With
-    candidate_numbers, every other checkpoint is kept too.
+    candidate_numbers, every other checkpoint is kept too. So is the latest automatic one, which the next
+    cluster resumes, unless it is among released_numbers.
     """
     if keep < 1:
         raise ValueError(f"keep={keep!r} must be at least 1")
@@ -127,7 +129,9 @@ def prune_checkpoints(
     while True:
         numbers = (catalog := read_catalog(store)).checkpoint_numbers
         held_numbers = sorted(set(numbers[:-keep]) & set(list_holds(store).values()))
-        kept_numbers = held_numbers + numbers[-keep:]
+        resumable_numbers = {find_automatic_number(store, catalog)}.difference(released_numbers)
+        protected_numbers = {*held_numbers, *numbers[-keep:], *resumable_numbers}
+        kept_numbers = [item for item in numbers if item in protected_numbers]
         if candidate_numbers is not None:
             kept_numbers = [item for item in numbers if item in kept_numbers or item not in candidate_numbers]
         try:

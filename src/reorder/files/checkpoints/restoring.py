@@ -13,8 +13,8 @@ import socket
 import warnings
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
-from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
 from reorder.array.core.array import Array
@@ -35,31 +35,34 @@ from reorder.files.checkpoints.catalog import (
 )
 from reorder.primitives.block_store import BlockStore
 from reorder.primitives.expressions import Expression, Source, get_versions, iterate_leaves
+from reorder.primitives.remote import RemotePayload
 from reorder.protocol.grid import Grid
 
 
-class _Hold(NamedTuple):
+@dataclass
+class _Hold:
     store: BlockStore
     key: str
     table_ids: list[bytes]
     """As they occur in the payload of a source."""
+    lacks_space: bool = False
+    """The store was full, so its object is still to be created."""
 
 
 _session_holds: WeakKeyDictionary[Session, list[_Hold]] = WeakKeyDictionary()
 
 
-def _create_hold(store: BlockStore, key: str) -> bool:
-    """A checkpoint in a read-only or full store can be restored too."""
+def _create_hold(store: BlockStore, key: str) -> int:
+    """Return 0, or the errno of a read-only or full store, whose checkpoints can be restored too."""
     try:
         store.put_object(key, [json.dumps({"host": socket.gethostname(), "pid": os.getpid()}).encode()])
     except OSError as error:
         if error.errno in NO_SPACE_ERRORS:
-            message = f"url={store.url!r} is full, so nothing keeps the restored checkpoint from being pruned"
-            warnings.warn(message, RuntimeWarning, stacklevel=2)
-        elif not isinstance(error, PermissionError) and error.errno != errno.EROFS:
+            return errno.ENOSPC
+        if not isinstance(error, PermissionError) and error.errno != errno.EROFS:
             raise
-        return False
-    return True
+        return errno.EROFS
+    return 0
 
 
 def open_checkpoint(session: Session, store: BlockStore, number: int | None, owner: str | None) -> Manifest:
@@ -68,7 +71,7 @@ def open_checkpoint(session: Session, store: BlockStore, number: int | None, own
         raise ValueError(f"owner={owner!r} may contain only letters, digits, hyphens and underscores")
     while True:
         selected_number = select_number(store, read_catalog(store), number)
-        is_held = _create_hold(
+        refusal = _create_hold(
             store, key := f"{HOLD_PREFIX}/{selected_number}-{owner or secrets.token_hex(8)}"
         )
         manifest = None
@@ -77,11 +80,17 @@ def open_checkpoint(session: Session, store: BlockStore, number: int | None, own
                 manifest = read_manifest(store, selected_number)
                 break
         finally:
-            if manifest is None and is_held and owner is None:
+            if manifest is None and not refusal and owner is None:
                 store.delete_objects([key])
-    if is_held and owner is None:
+    if refusal == errno.ENOSPC:
+        message = (
+            f"url={store.url!r} is full, so nothing keeps the restored checkpoint from being pruned until "
+            "a sync or a checkpoint finds space there"
+        )
+        warnings.warn(message, RuntimeWarning, stacklevel=2)
+    if refusal != errno.EROFS and owner is None:
         table_ids = [entry.table_id.encode() for entry in manifest.arrays.values() if entry.table_length]
-        _session_holds.setdefault(session, []).append(_Hold(store, key, table_ids))
+        _session_holds.setdefault(session, []).append(_Hold(store, key, table_ids, bool(refusal)))
     return manifest
 
 
@@ -94,26 +103,30 @@ def release_owned_holds(store: BlockStore, owner: str, kept_number: int | None =
 
 def plan_hold_release(session: Session, keeps_arrays: bool, ends_cluster: bool) -> Callable[[], None]:
     """Return a function to call once session has closed. It ends the holds that no remaining array needs."""
-    holds = _session_holds.pop(session, [])
+    all_holds = holds = _session_holds.pop(session, [])
     if holds and not ends_cluster:
         if keeps_arrays or session.channel.snapshot.is_active or not session.is_usable:
             holds = []
         values = [register.value for register in list(session.registers.published.values()) if register.value]
         holds = _select_unused_holds(holds, values)
-    return partial(_delete_holds, holds)
+    return partial(_update_holds, [hold for hold in all_holds if hold not in holds], holds)
 
 
-def release_unused_holds(session: Session) -> None:
-    """End the holds whose restored arrays have all been dropped. Call this after a commit, with the lock."""
+def plan_hold_update(session: Session) -> Callable[[], None]:
+    """Call this after a commit, with the lock. The result sends the requests, and needs no lock.
+
+    It ends the holds whose restored arrays have all been dropped, and creates those that lacked space.
+    """
 
     def list_values(core: DriverCore) -> list[Value]:
         tables = core.tables
         return [*tables.committed.values(), *tables.retired.values(), *tables.snapshot.superseded.values()]
 
-    if (holds := _session_holds.get(session)) and not session.queue.has_uncommitted_launches():
+    holds, unused_holds = _session_holds.get(session, []), []
+    if holds and not session.queue.has_uncommitted_launches():
         unused_holds = _select_unused_holds(holds, session.inspect_core(list_values))
         holds[:] = [hold for hold in holds if hold not in unused_holds]
-        _delete_holds(unused_holds)
+    return partial(_update_holds, list(holds), unused_holds)
 
 
 def _select_unused_holds(holds: list[_Hold], values: Iterable[Value]) -> list[_Hold]:
@@ -122,8 +135,12 @@ def _select_unused_holds(holds: list[_Hold], values: Iterable[Value]) -> list[_H
     return [hold for hold in holds if not any(table_id in payloads for table_id in hold.table_ids)]
 
 
-def _delete_holds(holds: list[_Hold]) -> None:
-    for hold in holds:
+def _update_holds(used_holds: list[_Hold], unused_holds: list[_Hold]) -> None:
+    for hold in used_holds:
+        if hold.lacks_space:
+            with suppress(OSError):  # The next call tries again.
+                hold.lacks_space = _create_hold(hold.store, hold.key) == errno.ENOSPC
+    for hold in unused_holds:
         with suppress(OSError):  # A remaining hold only takes space.
             hold.store.delete_objects([hold.key])
 
@@ -136,6 +153,16 @@ def _make_source(store: BlockStore, entry: ArrayEntry) -> Source:
 def open_array(session: Session, store: BlockStore, entry: ArrayEntry, tiles: Grid) -> Array:
     with session.begin_launch("restore") as launch:
         return create_array(launch, _make_source(store, entry), tiles)
+
+
+def add_store_credentials(store: BlockStore, values: Iterable[Value]) -> None:
+    """Give the references to store among the values of an earlier client the credentials of store."""
+    for leaf in [leaf for value in values for leaf in iterate_leaves(value.expression)]:
+        if type(leaf) is Source and type(old := leaf.source) is RemotePayload and is_checkpoint_source(leaf):
+            source: CheckpointSource = old.load()
+            if source.store.url == store.url:
+                data = store.pack_payload(CheckpointSource(store, source.entry)).data
+                leaf.source = RemotePayload(data, old.public_payload.data)
 
 
 def add_refill_sources(

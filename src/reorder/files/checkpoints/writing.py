@@ -2,10 +2,9 @@
 
 import secrets
 from abc import ABC, abstractmethod
-from collections.abc import Container, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
-from typing import Any, Literal
+from typing import Any, Literal, cast
 
 import numpy as np
 from msgspec import msgpack
@@ -40,7 +39,8 @@ from reorder.files.checkpoints.objects import (
     get_write_prefix,
     make_write_id,
 )
-from reorder.files.checkpoints.restoring import add_refill_sources, find_restored_entry, release_unused_holds
+from reorder.files.checkpoints.restoring import add_refill_sources, find_restored_entry, plan_hold_update
+from reorder.files.checkpoints.threads import RequestPool
 from reorder.files.sessions import WriteBarrier
 from reorder.primitives.block_store import BlockStore
 from reorder.primitives.expressions import Strided
@@ -64,29 +64,26 @@ def write_arrays(
     arrays: Mapping[str, Values],
     is_incremental: bool,
     restored_check: RestoredCheck = "raise",
-    is_exclusive: bool = False,
 ) -> Manifest:
-    """Publish a checkpoint of documents, which refer to arrays by their keys.
-
-    With is_exclusive, the write starts again if another has published, which fails in a displaced client.
-    """
+    """Publish a checkpoint of documents, which refer to arrays by their keys."""
     barrier = WriteBarrier([session], is_transaction=True)
     try:
         with session.get_lock():
             for _ in range(MAX_ATTEMPTS):
-                write = _TaskWrite(session, barrier, store, is_incremental, restored_check)
+                write = TaskWrite(session, store, is_incremental, restored_check)
                 with write.clean_up():
-                    entries = write.write_objects(arrays)
+                    barrier.start_commits()
+                    write.write_boxes(arrays)
+                    entries = write.finish_objects()
                     barrier.commit_launches()
-                    if manifest := write.create_manifest(documents, entries, is_exclusive):
+                    if manifest := write.create_manifest(documents, entries):
                         add_refill_sources(session.channel, store, manifest, arrays)
-                        release_unused_holds(session)
+                        plan_hold_update(session)()
                         return manifest
     finally:
         barrier.check_held_launches()
-    cause = "pruned or written to" if is_exclusive else "pruned"
     raise OSError(
-        f"no checkpoint was written, because url={store.url!r} was {cause} during each of {MAX_ATTEMPTS} "
+        f"no checkpoint was written, because url={store.url!r} was pruned during each of {MAX_ATTEMPTS} "
         "attempts; prune between checkpoints"
     )
 
@@ -94,18 +91,37 @@ def write_arrays(
 class CheckpointWrite(ABC):
     """One attempt, whose objects have their own prefix."""
 
-    def __init__(self, store: BlockStore, is_incremental: bool) -> None:
-        self._store = store
-        self._catalog = read_catalog(store)
-        self._id = make_write_id(self._catalog.generation)
+    def __init__(self, store: BlockStore, is_incremental: bool, restored_check: RestoredCheck) -> None:
+        self._store, self._restored_check = store, restored_check
+        self.catalog = read_catalog(store)
+        self._id = make_write_id(self.catalog.generation)
+        self._parents: dict[str, ArrayEntry] = {}
+        self._parent_entries: set[ArrayEntry] = set()
         self.parent: Manifest | None = None
-        if is_incremental and self._catalog.checkpoint_numbers:
+        if is_incremental and self.catalog.checkpoint_numbers:
             with suppress(CorruptSourceError):
-                self.parent = read_manifest(store, self._catalog.checkpoint_numbers[-1])
-        self._parents = self.parent.arrays if self.parent else {}
+                self.parent = read_manifest(store, self.catalog.checkpoint_numbers[-1])
+                self.add_parent(self.parent)
+        self._has_reserve = False
+        self._entries: dict[str, ArrayEntry] = {}
+        """Of the arrays that need no new object."""
+        self._sinks: dict[str, tuple[CheckpointSink, NDArray[Any] | list[BoxReport]]] = {}
+        """With the values of a NumPy array, or the reports of a distributed one."""
+        self._damage: dict[str, dict[int, str]] = {}
+        """By key and box index, the damage of each shared box that was read, or an empty string."""
         self._unverified_arrays: dict[str, str] = {}
         self._written_sizes: dict[bytes, int] = {}
         self._may_be_published = False
+
+    def add_parent(self, manifest: Manifest) -> None:
+        """Reuse the objects of one more checkpoint of catalog."""
+        self._parents = manifest.arrays | self._parents
+        self._parent_entries.update(manifest.arrays.values())
+
+    def create_reserve(self) -> None:
+        if not self._has_reserve and RESERVE_KEY not in self._store.list_names():
+            self._store.put_object(RESERVE_KEY, [secrets.token_bytes(RESERVE_BYTES)])
+        self._has_reserve = True
 
     @contextmanager
     def clean_up(self) -> Iterator[None]:
@@ -123,17 +139,18 @@ class CheckpointWrite(ABC):
                     self._store.delete_prefix(get_write_prefix(self._id))
 
     def _is_fenced(self, catalog: Catalog) -> bool:
-        return catalog.generation != self._catalog.generation
+        return catalog.generation != self.catalog.generation
 
     def create_manifest(
-        self, documents: dict[str, Any], entries: dict[str, ArrayEntry], is_exclusive: bool = False
+        self, documents: dict[str, Any], entries: dict[str, ArrayEntry], **writer_fields: Any
     ) -> Manifest | None:
         """Return None if a prune has intervened, which may delete the objects that were written or reused.
 
-        With is_exclusive, also if another checkpoint has, because that one may have later values.
+        With the writer_fields of an automatic checkpoint, also if another checkpoint has, because
+        that one may have later values.
         """
         while not self._is_fenced(catalog := read_catalog(self._store)):
-            if is_exclusive and catalog.next_number > self._catalog.next_number:
+            if writer_fields and catalog.next_number > self.catalog.next_number:
                 break
             manifest = Manifest(
                 number=catalog.next_number,
@@ -142,6 +159,7 @@ class CheckpointWrite(ABC):
                 arrays=entries,
                 written_bytes=sum(self._written_sizes.values()),
                 unverified_arrays=self._unverified_arrays,
+                **writer_fields,
             )
             self._may_be_published = True
             if create_manifest(self._store, manifest):
@@ -150,19 +168,21 @@ class CheckpointWrite(ABC):
             self._may_be_published = False
         return None
 
-    def write_objects(
-        self, arrays: Mapping[str, Values], unchanged_keys: Container[str] = ()
-    ) -> dict[str, ArrayEntry]:
-        """The arrays of unchanged_keys equal those of the parent with the same keys."""
-        if RESERVE_KEY not in self._store.list_names():
-            self._store.put_object(RESERVE_KEY, [secrets.token_bytes(RESERVE_BYTES)])
+    def write_boxes(self, arrays: Mapping[str, Values | ArrayEntry]) -> None:
+        """Write the distributed ones among arrays, or add none of them. An ArrayEntry is that of a parent.
+
+        After create_reserve, this thread sends no request to the store.
+        """
+        self.create_reserve()
         entries: dict[str, ArrayEntry] = {}
         sinks: dict[str, CheckpointSink] = {}
-        parent_entries = set(self._parents.values())
         for key, array in arrays.items():
+            if isinstance(array, ArrayEntry):
+                entries[key] = array
+                continue
             entry = find_restored_entry(self._store, array) if isinstance(array, Array) else None
-            if key in unchanged_keys or (entry is not None and entry in parent_entries):
-                entries[key] = entry or self._parents[key]
+            if entry is not None and entry in self._parent_entries:
+                entries[key] = entry
                 continue
             tiles = (
                 array.tiles
@@ -176,32 +196,60 @@ class CheckpointWrite(ABC):
             else:
                 entries[key] = ArrayEntry(layout, "", 0)
         shared_entries = {key: entry for key, entry in entries.items() if entry.table_length}
-        self._unverified_arrays = dict.fromkeys(shared_entries, "")
         reports: list[list[BoxReport]] = [[] for _ in sinks]
         distributed = [
             (sink, array) for key, sink in sinks.items() if isinstance(array := arrays[key], Array)
         ]
         for report in self._write_distributed_arrays(distributed, shared_entries):
             reports[report.array_index].append(report)
+        self._entries |= entries
+        for key, sink in sinks.items():
+            is_local = isinstance(values := arrays[key], np.ndarray)
+            self._sinks[key] = sink, cast(NDArray[Any], values) if is_local else reports[sink.array_index]
+
+    def finish_objects(self) -> dict[str, ArrayEntry]:
+        """Write the NumPy arrays and the tables. This needs no session."""
 
         def finish_array(key: str) -> ArrayEntry:
-            sink, array = sinks[key], arrays[key]
-            if isinstance(array, Array):
-                return self._write_table(key, sink, reports[sink.array_index])
-            return self._write_table(key, sink, sink.write_region(make_full_region(array.shape), array))
+            sink, item = self._sinks[key]
+            reports = (
+                item if isinstance(item, list) else sink.write_region(make_full_region(item.shape), item)
+            )
+            return self._write_table(key, sink, reports)
 
-        with ThreadPoolExecutor(MAX_CLIENT_THREADS, "reorder-checkpoint") as pool:
-            entries.update(zip(sinks, pool.map(finish_array, sinks), strict=True))
+        entries = dict(self._entries)
+        self._unverified_arrays = {key: "" for key, entry in entries.items() if entry.table_length}
+        for key in self._damage:
+            self._record_damage(key, entries[key], self._damage[key])
+        with RequestPool(MAX_CLIENT_THREADS) as pool:
+            entries.update(zip(self._sinks, pool.map(finish_array, self._sinks), strict=True))
         self._check_objects_visible()
         # The task that created the directory may have died before its fsync.
         self._store.sync_prefix(get_write_prefix(self._id) if self._written_sizes else "")
         return entries
 
     @abstractmethod
+    def read_array(self, array: Array) -> NDArray[Any]:
+        """Return the values of an array with dtype=object, which the document holds."""
+
+    @abstractmethod
     def _write_distributed_arrays(
         self, items: list[tuple[CheckpointSink, Array]], shared_entries: dict[str, ArrayEntry]
     ) -> list[BoxReport]:
-        """Return the reports of items. Update _unverified_arrays for the shared_entries that are read."""
+        """Return the reports of items. Add the shared_entries that are read to _damage."""
+
+    def _record_damage(self, key: str, entry: ArrayEntry, messages: dict[int, str]) -> None:
+        try:
+            list_object_ids(self._store, entry)  # An executor may have cached the table.
+            if message := max(messages.values(), default=""):
+                raise CorruptSourceError(message)
+        except CorruptSourceError as error:
+            if self._restored_check == "raise":
+                raise
+            self._unverified_arrays[key] = str(error)
+        else:
+            if len(messages) == entry.layout.box_count:
+                del self._unverified_arrays[key]
 
     def _write_table(self, key: str, sink: CheckpointSink, reports: list[BoxReport]) -> ArrayEntry:
         by_box = {report.box_index: report for report in reports}  # A task may have run twice.
@@ -230,19 +278,21 @@ class CheckpointWrite(ABC):
             )
 
 
-class _TaskWrite(CheckpointWrite):
+class TaskWrite(CheckpointWrite):
     """The tasks of one launch write all distributed arrays, and read the objects of the restored ones."""
 
     def __init__(
         self,
         session: Session,
-        barrier: WriteBarrier,
         store: BlockStore,
         is_incremental: bool,
         restored_check: RestoredCheck,
     ) -> None:
-        super().__init__(store, is_incremental)
-        self._session, self._barrier, self._restored_check = session, barrier, restored_check
+        super().__init__(store, is_incremental, restored_check)
+        self._session = session
+
+    def read_array(self, array: Array) -> NDArray[Any]:
+        return self._session.read(array.get_expression(), array.tiles)
 
     def _write_distributed_arrays(
         self, items: list[tuple[CheckpointSink, Array]], shared_entries: dict[str, ArrayEntry]
@@ -259,7 +309,6 @@ class _TaskWrite(CheckpointWrite):
             )
         if not stages:
             return []
-        self._barrier.start_commits()
         results = collect_results(
             self._session, "checkpoint", lambda begin_launch: launch_sinks(begin_launch, stages), True
         )
@@ -268,20 +317,5 @@ class _TaskWrite(CheckpointWrite):
         for report in reports:
             if report.array_index < 0:
                 messages[keys[~report.array_index]][report.box_index] = report.damage
-        for key in keys:
-            self._record_damage(key, shared_entries[key], messages[key])
+        self._damage |= messages
         return [report for report in reports if report.array_index >= 0]
-
-    def _record_damage(self, key: str, entry: ArrayEntry, messages: dict[int, str]) -> None:
-        """messages has the damage of each box that a task has read, or an empty string."""
-        try:
-            list_object_ids(self._store, entry)  # An executor may have cached the table.
-            if message := max(messages.values(), default=""):
-                raise CorruptSourceError(message)
-        except CorruptSourceError as error:
-            if self._restored_check == "raise":
-                raise
-            self._unverified_arrays[key] = str(error)
-        else:
-            if len(messages) == entry.layout.box_count:
-                del self._unverified_arrays[key]

@@ -3,7 +3,8 @@
 import errno
 import os
 import pickle
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import Any, Self
 
 from zarr.abc.store import RangeByteRequest
@@ -20,6 +21,18 @@ from reorder.primitives.public_pickles import make_public_pickle
 from reorder.primitives.s3_variables import add_s3_variables_to_pickle
 
 _UNSATISFIABLE_RANGE_STATUS = 416
+_INSUFFICIENT_STORAGE_STATUS = 507
+_CLIENT_PACKAGES = {"aiobotocore", "aiohttp", "azure", "botocore", "gcsfs", "google", "obstore", "urllib3"}
+"""Their errors of a connection or a service are no OSError."""
+
+
+def _is_store_full(error: BaseException) -> bool:
+    """Services without status 507 have a code such as QuotaExceeded or XMinioAdminBucketQuotaExceeded."""
+    response = getattr(error, "response", None) or getattr(error.__cause__, "response", None)
+    return isinstance(response, dict) and (
+        response.get("ResponseMetadata", {}).get("HTTPStatusCode") == _INSUFFICIENT_STORAGE_STATUS
+        or str(response.get("Error", {}).get("Code")).endswith("QuotaExceeded")
+    )
 
 
 class ObjectBlockStore(BlockStore):
@@ -47,11 +60,31 @@ class ObjectBlockStore(BlockStore):
     def pack_payload(self, value: object) -> Payload:
         return pack_source(value)
 
+    @contextmanager
+    def _translate_errors(self, key: str = "") -> Iterator[None]:
+        """Raise the errors of the store as OSError with a filename, and with ENOSPC if it is full."""
+        url = self.get_url(key) if key else self.url
+        try:
+            yield
+        except Exception as error:
+            if _is_store_full(error):
+                raise OSError(errno.ENOSPC, f"the store is full: {error}", url) from error
+            if isinstance(error, OSError):
+                if error.errno is not None:
+                    error.filename = error.filename or url
+            elif type(error).__module__.partition(".")[0] in _CLIENT_PACKAGES:
+                raise OSError(errno.EIO, f"{type(error).__name__}: {error}", url) from error
+            raise
+
     def put_object(self, key: str, buffers: Iterable[Buffer], *, sync: bool = True) -> None:
-        self._client.upload_object(key, list(buffers))
+        buffers = list(buffers)
+        with self._translate_errors(key):
+            self._client.upload_object(key, buffers)
 
     def create_object(self, key: str, buffers: Iterable[Buffer], *, sync: bool = True) -> bool:
-        return self._client.upload_new_object(key, list(buffers))
+        buffers = list(buffers)
+        with self._translate_errors(key):
+            return self._client.upload_new_object(key, buffers)
 
     def read_objects(self, keys: Sequence[str]) -> list[bytes | None]:
         contents: dict[str, bytes | None] = {}
@@ -59,11 +92,13 @@ class ObjectBlockStore(BlockStore):
         async def read_object(key: str) -> None:
             contents[key] = await self._client.read_object(key)
 
-        wait_for(run_concurrently(read_object, set(keys)))
+        with self._translate_errors():
+            wait_for(run_concurrently(read_object, set(keys)))
         return [contents[key] for key in keys]
 
     def read_ranges(self, ranges: Sequence[RangeRead]) -> None:
-        run_in_threads(self._read_group, group_ranges(ranges))
+        with self._translate_errors():
+            run_in_threads(self._read_group, group_ranges(ranges))
 
     def _read_group(self, group: Sequence[RangeRead]) -> None:
         if self._client.download_ranges(group):
@@ -84,14 +119,17 @@ class ObjectBlockStore(BlockStore):
             buffer[:] = memoryview(data)[offset - start : offset - start + len(buffer)]
 
     def list_objects(self, prefix: str = "") -> dict[str, int]:
-        return {key: info.size or 0 for key, info in wait_for(self._client.list_objects(prefix)).items()}
+        with self._translate_errors(prefix):
+            return {key: info.size or 0 for key, info in wait_for(self._client.list_objects(prefix)).items()}
 
     def list_names(self, prefix: str = "") -> list[str]:
         self._client.invalidate_cache()
-        return wait_for(self._client.list_names(prefix))
+        with self._translate_errors(prefix):
+            return wait_for(self._client.list_names(prefix))
 
     def delete_objects(self, keys: Collection[str]) -> None:
-        wait_for(self._client.delete_objects(keys))
+        with self._translate_errors():
+            wait_for(self._client.delete_objects(keys))
 
 
 def open_block_store(url: Any, storage_options: Mapping[str, Any] | None = None) -> BlockStore:
