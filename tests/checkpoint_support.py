@@ -1,0 +1,25 @@
+"""Reads the automatic checkpoints of a directory without a cluster."""
+
+from reorder.errors import CorruptSourceError
+from reorder.files.checkpoints.arrays import CheckpointSource
+from reorder.files.checkpoints.catalog import list_marked_numbers, read_catalog, read_manifest
+from reorder.files.object_store.block_store import open_block_store
+
+
+def read_saved_arrays(url):
+    """Return the first distributed array of each name of the latest automatic checkpoint."""
+    store = open_block_store(url)
+    while True:
+        numbers = list_marked_numbers(store).intersection((catalog := read_catalog(store)).checkpoint_numbers)
+        if not numbers:
+            return {}
+        try:
+            manifest = read_manifest(store, max(numbers))
+            entries = {name: manifest.arrays[name] for name in manifest.values}
+            return {
+                name: CheckpointSource(store, entry)[tuple(slice(0, length) for length in entry.layout.shape)]
+                for name, entry in entries.items()
+            }
+        except CorruptSourceError:
+            if read_catalog(store).generation == catalog.generation:
+                raise
