@@ -1,9 +1,11 @@
-"""The code of docs/guide/hpc.md in a Jupyter kernel, on real Slurm, with a wall time of one minute."""
+"""The code of docs/guide/hpc.md in a Jupyter kernel, on real Slurm, whose wall time ends the model's loop."""
 
 import re
 import subprocess
 import sys
-import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from math import ceil
 from pathlib import Path
 
 import numpy as np
@@ -12,7 +14,7 @@ import xarray as xr
 from jupyter_client.manager import start_new_kernel
 
 from reorder.deploy.batch.schedulers import parse_clock
-from tests.slurm_support import ROOT_DIRECTORY, run_with_slurm, start_slurm
+from tests.slurm_support import ROOT_DIRECTORY, run_cell, run_with_slurm, start_slurm
 from tests.support import wait_until
 
 MODEL = """
@@ -25,9 +27,19 @@ def simulate_year(soil, rain):
     return soil + rain
 """
 RECORD_YEARS = """
+import os, time
 published_years, publish = [], client.publish
-client.publish = lambda name, value: (publish(name, value), published_years.append(value.attrs["year"]))
+
+def publish_and_record(name, value):
+    publish(name, value)
+    published_years.append(year := value.attrs["year"])
+    open(f"published-{year}", "w").close()
+    while year == 2028 and not os.path.exists("jobs-ended"):
+        time.sleep(0.1)
+
+client.publish = publish_and_record
 """
+MIN_REMAINING_SECONDS = 25
 
 
 def write_inputs():
@@ -43,59 +55,62 @@ def write_inputs():
     return values.clip(0).sum(0)
 
 
+def list_running_jobs(time_format):
+    """Return the seconds of a field of squeue, by job id."""
+    command = ["squeue", "--noheader", "--states=running", f"--format=%i {time_format}"]
+    rows = map(str.split, subprocess.check_output(command, text=True).splitlines())
+    return {job_id: parse_clock(clock) for job_id, clock in rows}
+
+
 def enforce_wall_time():
-    """Slurm does that up to 30 s late."""
-
-    def kill_expired_jobs():
-        command = ["squeue", "--noheader", "--states=running", "--format=%i %L"]
-        jobs = [line.split() for line in subprocess.check_output(command, text=True).splitlines()]
-        if job_ids := [job_id for job_id, clock in jobs if not parse_clock(clock)]:
+    """Lower the limit once the loop runs, so that the set-up may take any time. Kill the jobs at it."""
+    wait_until(Path("published-2001").exists, timeout=200)
+    elapsed_seconds = list_running_jobs("%M")
+    # The controller lists the jobs after at most a quarter of their age.
+    minutes = ceil((1.25 * max(elapsed_seconds.values()) + MIN_REMAINING_SECONDS) / 60)
+    for job_id in elapsed_seconds:
+        subprocess.run(["scontrol", "update", f"JobId={job_id}", f"TimeLimit={minutes}"], check=True)
+    while remaining_seconds := list_running_jobs("%L"):  # Slurm would end them up to 30 s late.
+        if job_ids := [job_id for job_id, seconds in remaining_seconds.items() if not seconds]:
             subprocess.run(["scancel", "--signal=KILL", *job_ids], check=False)
-        return not jobs
-
-    wait_until(kill_expired_jobs, timeout=120)
+        time.sleep(0.2)
+    Path("jobs-ended").touch()
 
 
 def run_notebook(directory):
     start_slurm(directory)
     expected = write_inputs()
-    guide = (ROOT_DIRECTORY / "docs/guide/hpc.md").read_text().replace("08:00:00", "00:01:00")
+    guide = (ROOT_DIRECTORY / "docs/guide/hpc.md").read_text()
     submit, open_files, catch_error, run, resume, finish = re.findall(r"```py\n(.*?)```", guide, re.DOTALL)
     _, client = start_new_kernel()
-
-    def run_cell(cell, expected_status="ok"):
-        reply = client.execute_interactive(cell, timeout=150, stop_on_error=False)["content"]
-        assert reply["status"] == expected_status, reply
-        return reply
-
-    run_cell(submit)
+    run_cell(client, submit)
     subprocess.run(["scontrol", "update", "PartitionName=all", "State=DOWN"], check=True)
-    (thread := threading.Thread(target=enforce_wall_time, daemon=True)).start()
     for cell in (open_files, catch_error, "assert len(client.get_faults()) == 1", RECORD_YEARS):
-        run_cell(cell)
+        run_cell(client, cell)
     Path("slow").touch()
-    reply = run_cell(run, "error")
+    enforcement = ThreadPoolExecutor().submit(enforce_wall_time)
+    reply = run_cell(client, run, "error")
+    assert Path("published-2001").exists(), reply["evalue"]
+    enforcement.result()
     if "wall time is near" in reply["evalue"]:  # A loaded machine can delay one step by that long.
-        thread.join()
-        reply = run_cell("float(soil.sum())", "error")
-    assert "The latest checkpoint is number" in "".join(reply["traceback"]), reply
-    thread.join()
+        reply = run_cell(client, "float(soil.sum())", "error")
+    assert "The latest checkpoint is number" in "".join(reply["traceback"]), reply["evalue"]
     Path("slow").unlink()
     subprocess.run(["scontrol", "update", "PartitionName=all", "State=UP"], check=True)
-    run_cell(resume)
-    run_cell("assert 2000 < published_years[-1] <= soil.attrs['year'] < 2029, published_years")
-    run_cell("assert client.get_stats()['bytes_read'] == 0")
-    run_cell(finish)
+    run_cell(client, resume)
+    run_cell(client, "assert 2000 < published_years[-1] <= soil.attrs['year'] < 2029, published_years")
+    run_cell(client, "assert client.get_stats()['bytes_read'] == 0")
+    run_cell(client, finish)
     with xr.open_dataarray("soil_2029.nc") as result:
         np.testing.assert_array_equal(result, expected)
     print("\nThe result is correct.")
 
 
 @pytest.mark.long
+@pytest.mark.timeout(600)
 def test_run_resumes_on_fewer_nodes_after_the_wall_time(tmp_path):
-    assert "The result is correct." in run_with_slurm(
-        "tests.integration.test_hpc_guide", tmp_path, directory=tmp_path
-    )
+    output = run_with_slurm("tests.integration.test_hpc_guide", tmp_path, directory=tmp_path, timeout=580)
+    assert "The result is correct." in output
 
 
 if __name__ == "__main__":

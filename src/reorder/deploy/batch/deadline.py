@@ -15,8 +15,6 @@ DEADLINE_MARGIN = 10.0
 """Seconds, for clock skew and for the start of a node, which does not know when its job began."""
 ASSUMED_BYTES_PER_SECOND = 50e6
 """Per node, for the bytes beyond those of a measured checkpoint."""
-MAX_OVERTIME = 120.0
-"""A cluster that runs for this many seconds beyond its deadline has had its wall time extended."""
 
 
 def find_write_deadline(
@@ -64,26 +62,6 @@ def _list_end_times(
     elif (end_time := read_end_time(address)) is not None:
         end_times |= {key: end_time for key in end_times if key}
     return [end_times[get_job_key(member.job_id)] for member in members]
-
-
-def find_deadline(members: Sequence[Member], replica_count: int, table: JobTable | None) -> float:
-    """Return the Unix time from which the wall time prevents a commit, unless further jobs join."""
-    job_end_times: dict[str, float] = {}
-    for member in members:
-        key = get_job_key(member.job_id)
-        job_end_times[key] = min(job_end_times.get(key, inf), member.job_end_time or inf)
-    jobs = table.select_jobs(Phase.SERVING) if table else []
-    job_end_times |= {get_job_key(job.job_id): job.get_remaining_seconds(0.0) for job in jobs}
-    end_times = sorted((job_end_times[get_job_key(member.job_id)] for member in members), reverse=True)
-    deadline = min(end_times[:replica_count], default=inf)
-    if table and len(jobs) == replica_count > 1 and policy.can_cancellation_help(table):
-        # The controller cancels a job at its margin, which stops commits.
-        deadline -= max(policy.compute_drain_margin(job, table.bytes_per_job) for job in jobs)
-    return (
-        min([deadline, *(job.get_remaining_seconds(0.0) for job in table.select_jobs(Phase.DRAINING))])
-        if table
-        else deadline
-    )
 
 
 def estimate_lead(
