@@ -1,4 +1,4 @@
-"""A shard on an HTTP server that is rewritten between the requests for its index and for its chunks."""
+"""A shard without validators that is rewritten between the requests for its index and for its chunks."""
 
 import numpy as np
 import pytest
@@ -13,10 +13,10 @@ pytestmark = [pytest.mark.long, pytest.mark.usefixtures("client")]
 
 REPLACING_SERVER_PROGRAM = SERVER_PROGRAM.replace(
     "    response = send_file(",
-    """    if request.range and request.range.ranges[0][0] >= 0 and Path("new/c/0").exists():
+    """    if request.range and request.range.ranges[0][0] >= 0 and Path("new/c", path.name).exists():
         Path("new/c/0").rename(path)
     response = send_file(""",
-)
+).replace('path.stem == "unversioned"', "True")
 
 
 @pytest.mark.parametrize("compressors", [None, "auto"])

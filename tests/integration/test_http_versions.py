@@ -447,6 +447,6 @@ def test_one_read_does_not_combine_a_store_with_its_replacement(tmp_path, server
     array = ro.from_zarr(f"{server_url}/a")
     assert array[:2].sum().item() == 2
     zarr.create_array(tmp_path / "a", data=np.full(4, 2.0), chunks=(2,), overwrite=True)
-    assert array[2:].sum().item() == 4  # This is the first read of that chunk.
-    with pytest.raises(ro.SourceChangedError):
-        array.sum().item()
+    for selection in (array[2:], array):
+        with pytest.raises(ro.SourceChangedError):
+            selection.sum().item()

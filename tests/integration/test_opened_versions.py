@@ -159,14 +159,15 @@ def test_virtual_chunk_keeps_its_values_when_its_file_is_replaced(tmp_path):
 
 
 @contextlib.contextmanager
-def serve_directory(directory, has_times=True):
+def serve_directory(directory, has_times=True, has_validators=True):
     """The server has no range requests."""
 
     class FileHandler(http.server.SimpleHTTPRequestHandler):
         def send_header(self, name, value):
             if name == "Last-Modified" and not has_times:
                 name, value = "ETag", str(os.stat(self.translate_path(self.path)).st_mtime_ns)
-            super().send_header(name, value)
+            if has_validators or name not in ("ETag", "Last-Modified"):
+                super().send_header(name, value)
 
     class FileServer(http.server.ThreadingHTTPServer):
         request_queue_size = 128

@@ -22,7 +22,7 @@ VALUES = np.arange(1.0, 71.0).reshape(10, 7)
 
 @pytest.fixture
 def url(tmp_path):
-    with serve_directory(tmp_path) as url:
+    with serve_directory(tmp_path, has_validators=False) as url:
         yield url
 
 

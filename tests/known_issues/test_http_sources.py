@@ -1,6 +1,7 @@
 """Reads from an HTTP server that raise without a change, or transfer more than they need."""
 
 import time
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -37,3 +38,12 @@ def test_one_step_of_a_blosc_chunk_transfers_a_part_of_it(tmp_path):
     with start_server(COUNTING_SERVER_PROGRAM, tmp_path) as url:
         np.testing.assert_array_equal(ro.from_zarr(f"{url}/a")[3], values[3])
     assert sum(map(int, (tmp_path / "sizes").read_text().split())) < values.nbytes / 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the opening does not request every chunk")
+def test_unread_chunk_that_is_removed_from_a_large_array_is_detected(tmp_path, server_url):  # noqa: F811
+    zarr.create_array(tmp_path / "a", shape=(1000,), chunks=(1,), dtype=float)[1] = 1
+    array = ro.from_zarr(f"{server_url}/a")
+    (tmp_path / "a/c/1").unlink()
+    with suppress(ro.SourceChangedError):
+        assert array[1].item() == 1

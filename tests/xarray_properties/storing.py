@@ -127,6 +127,8 @@ def round_trip_zarr(draw):
     "writers.to_netcdf",
     "locks.get_dask_scheduler",
     "writers.get_dask_scheduler",
+    "NetCDF4ArrayWrapper._getitem",
+    "NetCDF4DataStore.__init__",
     "NetCDF4DataStore.prepare_variable",
     "CachingFileManager.__del__",
     "CachingFileManager.__init__",

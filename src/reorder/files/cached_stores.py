@@ -44,14 +44,14 @@ class ValidatedCacheStore(FsspecStore):
     """
 
     def __getstate__(self) -> dict[str, Any]:
-        return {name: value for name, value in vars(self).items() if name != "_origin"}
+        return {name: value for name, value in vars(self).items() if name != "origin"}
 
     @property
     def _cache(self) -> Any:
         return getattr(self.fs, "sync_fs", self.fs)
 
     @cached_property
-    def _origin(self) -> FsspecStore:
+    def origin(self) -> FsspecStore:
         inner = self._cache.fs
         if not inner.async_impl:
             wrapper_type = import_module("fsspec.implementations.asyn_wrapper").AsyncFileSystemWrapper
@@ -62,7 +62,7 @@ class ValidatedCacheStore(FsspecStore):
 
     async def _read_version(self, path: str) -> bytes | None:
         """After an error, the request for the contents tells whether the object is absent."""
-        inner = getattr(self._origin.fs, "sync_fs", self._origin.fs)
+        inner = getattr(self.origin.fs, "sync_fs", self.origin.fs)
         inner.invalidate_cache(path)
         try:
             # An archive publishes its index of the members before it is complete, so no thread builds it.
@@ -83,9 +83,9 @@ class ValidatedCacheStore(FsspecStore):
                 data = _read_entry(entry_path, version, byte_range)
             if data is not None:
                 return prototype.buffer.from_bytes(data)
-        if byte_range is None or "http" not in self._origin.fs.protocol:
-            return await self._origin.get(key, prototype, byte_range)
-        buffer = await self._origin.get(key, prototype)  # The server may ignore ranges.
+        if byte_range is None or "http" not in self.origin.fs.protocol:
+            return await self.origin.get(key, prototype, byte_range)
+        buffer = await self.origin.get(key, prototype)  # The server may ignore ranges.
         return buffer and buffer[_get_slice(byte_range, len(buffer))]
 
     async def get_partial_values(
@@ -97,7 +97,7 @@ class ValidatedCacheStore(FsspecStore):
         entry_path.parent.mkdir(parents=True, exist_ok=True)
         temporary_path = entry_path.with_suffix(f".{secrets.token_hex(8)}.tmp")
         try:
-            await self._origin.fs._get_file(path, str(temporary_path))
+            await self.origin.fs._get_file(path, str(temporary_path))
             if await self._read_version(path) == version:
                 with temporary_path.open("ab") as file:
                     file.write(version)

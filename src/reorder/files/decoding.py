@@ -11,6 +11,11 @@ from numpy.typing import DTypeLike, NDArray
 from reorder.files.source_protocol import SourceWrapper
 from reorder.protocol.grid import Region
 
+DECODING_ATTRIBUTES = (
+    *("_Encoding", "_FillValue", "_Unsigned", "add_offset", "calendar"),
+    *("dtype", "missing_value", "scale_factor", "units"),
+)
+
 Decoder = Callable[[NDArray[Any]], Any]
 
 

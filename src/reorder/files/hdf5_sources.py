@@ -2,10 +2,24 @@
 
 import os
 from contextlib import suppress
+from functools import lru_cache
 
 from reorder.files.hdf5_chunks import get_dataset
 from reorder.files.library_imports import import_library
 from reorder.files.posix.fingerprints import FileFingerprint, take_fingerprint
+
+
+@lru_cache(maxsize=16)
+def has_external_links(fingerprint: FileFingerprint) -> bool:
+    """Opens the file once for all its variables."""
+    with (
+        suppress(ModuleNotFoundError, OSError),
+        (h5py := import_library("h5py")).File(fingerprint.path) as file,
+    ):
+        return bool(
+            file.id.links.visit(lambda _, info: info.type == h5py.h5l.TYPE_EXTERNAL or None, info=True)
+        )
+    return False
 
 
 def add_source_files(fingerprint: FileFingerprint, variable_path: str) -> FileFingerprint:

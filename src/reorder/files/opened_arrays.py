@@ -14,7 +14,12 @@ from reorder.files.object_store.clients import make_client
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS
 from reorder.files.posix.fingerprints import combine_clock_waits, is_network_path
 from reorder.files.zarr_keys import is_at_or_below
-from reorder.files.zarr_opening import check_decoding_attributes, is_readable_by_tasks, make_source
+from reorder.files.zarr_opening import (
+    check_decoding_attributes,
+    is_readable_by_tasks,
+    make_source,
+    read_server_time,
+)
 from reorder.files.zarr_source import ZarrSource
 
 _OPENING_ATTRIBUTE = "_reorder_opening"
@@ -26,6 +31,8 @@ class _Opening:
     source: ZarrSource | Exception | None = None
     path = ""
     """The name by which a write knows the array. The source of an Icechunk session has another."""
+    server_time: int | None = None
+    """Of an opening that has left the source for later."""
 
     def __deepcopy__(self, memo: Any) -> Self:
         return self
@@ -46,9 +53,15 @@ def _get_opening(array: zarr.Array[Any]) -> _Opening:
 
 def record_sources(arrays: Sequence[zarr.Array[Any]], is_chunked: bool) -> None:
     """A dataset is opened without chunks to select from a large archive, so no server is asked to list it."""
+    server_times: dict[int, int | None] = {}
     with combine_clock_waits(), ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:
         for array in arrays:
-            if _get_opening(array).source is not None or not (is_chunked or _is_local(array.store)):
+            if (opening := _get_opening(array)).source is not None or (opening.path and not is_chunked):
+                continue
+            if not (is_chunked or _is_local(array.store)):
+                if id(array.store) not in server_times:
+                    server_times[id(array.store)] = read_server_time(array)
+                opening.path, opening.server_time = _get_path(array), server_times[id(array.store)]
                 continue
             if not is_readable_by_tasks(array):
                 continue
@@ -82,7 +95,7 @@ def get_opened_source(array: zarr.Array[Any]) -> ZarrSource:
     if isinstance(source := (opening := _get_opening(array)).source, Exception):
         raise source
     if source is None:
-        source = make_source(array)
+        source = make_source(array, opening_time=opening.server_time)
         check_decoding_attributes(array)
         opening.source, opening.path = source, _get_path(array)
     return source
@@ -92,4 +105,4 @@ def forget_sources(changed_paths: Collection[str]) -> None:
     """Call this before this program updates files in place. As in xarray, a lazy variable sees that."""
     for opening in list(_openings):
         if opening.path and any(is_at_or_below(path, opening.path) for path in changed_paths):
-            opening.source = None
+            opening.source = opening.server_time = None

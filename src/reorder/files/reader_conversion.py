@@ -28,6 +28,8 @@ from reorder.files.netcdf_variables import H5netcdfVariable, Netcdf4Variable, Sc
 
 FINGERPRINT_ATTRIBUTE = "_reorder_fingerprint"
 """Of a file manager that was created while a client was connected."""
+RANGE_VARIABLES_ATTRIBUTE = "_reorder_range_variables"
+"""Of the file manager of a classic file on HTTP: a Netcdf3RangeVariable for each name."""
 _TRANSPARENT_WRAPPERS = ("ImplicitToExplicitIndexingAdapter", "CopyOnWriteArray", "MemoryCachedArray")
 _CASTING_WRAPPERS: dict[str, Decoder] = {
     **dict.fromkeys(["BoolTypeArray", "BooleanTypeArray"], partial(np.asarray, dtype=np.dtype(bool))),
@@ -65,11 +67,18 @@ def is_xarray_object(value: Any) -> bool:
     return type(value).__module__.startswith("xarray.")
 
 
+def find_range_variable(backend: Any) -> Any:
+    manager = getattr(getattr(backend, "datastore", None), "_manager", None)
+    return getattr(manager, RANGE_VARIABLES_ATTRIBUTE, {}).get(getattr(backend, "variable_name", None))
+
+
 def convert_backend(backend: Any) -> Any:
     """Return a source of the values of backend."""
     name = type(backend).__name__ if is_xarray_object(backend) else ""
     if name not in ("H5NetCDFArrayWrapper", "NetCDF4ArrayWrapper", "ScipyArrayWrapper"):
         return BackendVariable(backend)
+    if (variable := find_range_variable(backend)) is not None:
+        return variable
     manager = backend.datastore._manager
     file = next(iter(getattr(manager, "_args", ())), None)
     if not hasattr(file, "fs") and not (isinstance(file, str) and os.path.isabs(file)):
@@ -87,7 +96,7 @@ def convert_wrappers(wrappers: list[Any], source: Any, shape: tuple[int, ...]) -
     for wrapper in reversed(wrappers):
         name = type(wrapper).__name__
         if name == "LazilyIndexedArray":
-            key = tuple(map(_normalize_axis_key, wrapper.key.tuple, shape))
+            key = tuple(map(normalize_axis_key, wrapper.key.tuple, shape))
             if not all(map(_is_whole_axis, key, shape)):
                 source = OuterSelection(source, key)
             shape = tuple(len(item) for item in key if not isinstance(item, int))
@@ -108,7 +117,7 @@ def convert_wrappers(wrappers: list[Any], source: Any, shape: tuple[int, ...]) -
     return source
 
 
-def _normalize_axis_key(key: Any, length: int) -> AxisKey:
+def normalize_axis_key(key: Any, length: int) -> AxisKey:
     if isinstance(key, slice):
         return range(length)[key]
     return _normalize_indices(key, length) if np.ndim(key) else range(length)[key]

@@ -98,7 +98,11 @@ def _get_size(headers: Headers) -> str:
 
 def _get_http_fields(headers: Headers) -> dict[str, str]:
     """Return the version headers under the names that fsspec gives them."""
-    return {name: headers[name.lower()] for name in ("ETag", "Last-Modified") if name.lower() in headers}
+    return {
+        name: headers[name.lower()]
+        for name in ("Age", "Date", "ETag", "Last-Modified")
+        if name.lower() in headers
+    }
 
 
 def _get_validator(headers: Mapping[str, Headers]) -> object:

@@ -1,10 +1,11 @@
 """How a Zarr array maps to files and bytes. Executors use this without importing zarr-python."""
 
+import re
 import struct
 from bisect import bisect_right
 from collections.abc import Iterator
 from contextlib import suppress
-from functools import partial
+from functools import lru_cache, partial
 from itertools import product
 from math import prod
 from typing import Any, NamedTuple, Protocol
@@ -211,10 +212,28 @@ class ZarrLayout(NamedTuple):
             return min(length, first * size), min(length, (last + 1) * size)
         return min(length, size[min(first, len(size) - 1)]), min(length, size[min(last + 1, len(size) - 1)])
 
+    def find_position(self, name: str) -> tuple[int, ...] | None:
+        """Invert key_format."""
+        match = _compile_key_pattern(self.key_format).fullmatch(name)
+        return match and tuple(map(int, match.groups()))
+
+    def is_extended(self, name: str, new_shape: tuple[int, ...]) -> bool:
+        """Return whether an append up to new_shape has added elements to the file name."""
+        grown = self._replace(shape=new_shape)
+        return new_shape != self.shape and any(
+            grown.get_file_range(axis, index, index)[1] > self.shape[axis]
+            for axis, index in enumerate(self.find_position(name) or ())
+        )
+
     def align_range(self, axis: int, start: int, stop: int) -> tuple[int, int]:
         """Extend a non-empty range of elements on axis to whole files."""
         size = self.file_shape[axis]
         return self.get_file_range(axis, _find_cell(size, start)[0], _find_cell(size, stop - 1)[0])
+
+
+@lru_cache
+def _compile_key_pattern(key_format: str) -> re.Pattern[str]:
+    return re.compile(re.escape(key_format).replace(re.escape("{}"), r"(\d+)"))
 
 
 def read_shard_index(layout: ZarrLayout, position: tuple[int, ...], read_range: ReadRange) -> NDArray[Any]:

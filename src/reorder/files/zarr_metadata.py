@@ -17,6 +17,7 @@ from zarr.core.buffer.cpu import Buffer
 from zarr.core.metadata import ArrayV2Metadata, ArrayV3Metadata
 from zarr.storage import MemoryStore, StorePath
 
+from reorder.files.decoding import DECODING_ATTRIBUTES
 from reorder.files.zarr_layout import (
     CellShape,
     ChunkCodec,
@@ -39,10 +40,6 @@ _BYTE_COMPRESSORS = (
     numcodecs.Zstd,
 )
 """Any other compressor of Zarr 2, such as ZFP, may need the dtype and shape of a chunk."""
-DECODING_ATTRIBUTES = (
-    *("_Encoding", "_FillValue", "_Unsigned", "add_offset", "calendar"),
-    *("dtype", "missing_value", "scale_factor", "units"),
-)
 
 
 class GeneralCodec(NamedTuple):

@@ -14,6 +14,7 @@ from zarr.storage import LocalStore, StorePath
 
 from reorder.errors import SourceChangedError
 from reorder.files.chunk_files import Snapshot
+from reorder.files.decoding import DECODING_ATTRIBUTES
 from reorder.files.locations import Location, join_key, resolve_location
 from reorder.files.object_store.clients import WrapperClient, make_client
 from reorder.files.object_store.event_loop import wait_for, wait_for_all, wait_for_both
@@ -29,7 +30,7 @@ from reorder.files.object_store.store_client import StoreClient
 from reorder.files.posix.snapshots import take_directory_snapshot
 from reorder.files.posix.staging import wait_for_publications
 from reorder.files.zarr_keys import NODE_METADATA_NAMES
-from reorder.files.zarr_metadata import DECODING_ATTRIBUTES, get_layout, holds_same_chunks
+from reorder.files.zarr_metadata import get_layout, holds_same_chunks
 from reorder.files.zarr_source import ZarrSource
 
 Node = TypeVar("Node")
@@ -113,8 +114,22 @@ def _get_metadata_name(array: zarr.Array[Any]) -> str:
     return ".zarray" if array.metadata.zarr_format == 2 else "zarr.json"
 
 
-def make_source(array: zarr.Array[Any], listing: PrefetchedListing | None = None) -> ZarrSource:
-    """Return a reader for the present contents of array, for which is_readable_by_tasks must hold."""
+def read_server_time(array: zarr.Array[Any]) -> int | None:
+    """Return the present time of the service that holds array, if its files have times on that clock."""
+    if not isinstance(location := resolve_location(array.store)[0], str):
+        key = join_key(array.path, _get_metadata_name(array))
+        with suppress(FileNotFoundError, PermissionError):  # Only the consolidated metadata may be readable.
+            return wait_for(make_client(location).read_server_time(key))
+    return None
+
+
+def make_source(
+    array: zarr.Array[Any], listing: PrefetchedListing | None = None, opening_time: int | None = None
+) -> ZarrSource:
+    """Return a reader for the present contents of array, for which is_readable_by_tasks must hold.
+
+    It raises for a chunk that was written after opening_time, an earlier result of read_server_time.
+    """
     location, layout = resolve_location(array.store)[0], get_layout(array)
     metadata_name = _get_metadata_name(array)
     snapshot: Snapshot
@@ -126,13 +141,13 @@ def make_source(array: zarr.Array[Any], listing: PrefetchedListing | None = None
         document: bytes | None = Path(directory, metadata_name).read_bytes()
     else:
         client = make_client(location)
-        snapshot = take_object_snapshot(client, array.path, metadata_name, layout, listing)
+        snapshot = take_object_snapshot(client, array.path, metadata_name, layout, listing, opening_time)
         metadata_key = join_key(array.path, metadata_name)
         document, has_lock = wait_for_all(client.read_object(metadata_key), is_publishing(client))
         if has_lock:
             # The listing may show a part of an update that began after the store was opened.
             wait_for_publication(client)
-            snapshot = take_object_snapshot(client, array.path, metadata_name, layout)
+            snapshot = take_object_snapshot(client, array.path, metadata_name, layout, None, opening_time)
             document = wait_for(client.read_object(metadata_key))
     if (
         document is None

@@ -1,7 +1,6 @@
 """Reads selections of a Zarr array from its chunk files, synchronously, inside a task."""
 
 import pickle
-import re
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import partial
@@ -15,7 +14,6 @@ from reorder.files.blosc_ranges import ReadRange
 from reorder.files.chunk_files import ChunkFile, FileRead, Snapshot
 from reorder.files.posix.snapshots import DirectorySnapshot
 from reorder.files.source_protocol import FileChanges, VersionedSource
-from reorder.files.zarr_keys import is_metadata_key
 from reorder.files.zarr_layout import (
     ABSENT_CHUNK,
     Cell,
@@ -90,13 +88,9 @@ class ZarrSource(VersionedSource):
         names = changes.list_changed_names(self.path)
         layout, snapshot = self.layout, self.snapshot.allow_changes(names)
         source = self if snapshot is self.snapshot else replace(self, snapshot=snapshot)
-        pattern = re.compile(re.escape(layout.key_format).replace(re.escape("{}"), r"(\d+)"))
-        matches = [
-            match for name in names if not is_metadata_key(name) and (match := pattern.fullmatch(name))
-        ]
-        if not matches:
+        if not (matches := [item for item in map(layout.find_position, names) if item is not None]):
             return source, None
-        positions = np.array([match.groups() for match in matches]).astype(np.int64)
+        positions = np.array(matches, np.int64)
         box = tuple(zip(positions.min(0).tolist(), (positions.max(0) + 1).tolist(), strict=True))
         region = tuple(layout.get_file_range(axis, start, stop - 1) for axis, (start, stop) in enumerate(box))
         if is_empty_region(region) or box in self.released_boxes:

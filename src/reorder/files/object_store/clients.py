@@ -12,6 +12,8 @@ from typing import Any
 from zarr.abc.store import ByteRequest, Store
 from zarr.storage import FsspecStore, ObjectStore, WrapperStore, ZipStore
 
+from reorder.files.cached_stores import ValidatedCacheStore
+from reorder.files.http_requests import is_http_file_system
 from reorder.files.locations import get_protocols, join_key, resolve_location
 from reorder.files.object_store.fsspec_clients import (
     ArchiveMemberClient,
@@ -20,6 +22,7 @@ from reorder.files.object_store.fsspec_clients import (
     S3Client,
     ZipMemberClient,
 )
+from reorder.files.object_store.http_clients import CachedHttpClient, HttpClient
 from reorder.files.object_store.references import ReferenceClient
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient, make_object_info
 from reorder.files.object_store.tar_members import serialize_tar_reads
@@ -217,6 +220,10 @@ def make_client(store: Store) -> StoreClient:
         return ZipClient(store)
     if isinstance(store, FsspecStore):
         serialize_tar_reads()
+        if type(store) is FsspecStore and is_http_file_system(store.fs):
+            return HttpClient(store)
+        if isinstance(store, ValidatedCacheStore) and is_http_file_system(store.origin.fs):
+            return CachedHttpClient(store)
         types = (_FSSPEC_CLIENTS[name] for name in get_protocols(store) if name in _FSSPEC_CLIENTS)
         return next(types, FsspecClient)(store)
     if isinstance(store, WrapperStore):

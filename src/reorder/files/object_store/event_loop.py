@@ -9,6 +9,8 @@ from typing import Any, Generic, TypeVar
 
 from zarr.core.sync import _get_loop
 
+from reorder.files.request_errors import translate_request_errors
+
 MAX_CONCURRENT_REQUESTS = 32
 MAX_CONCURRENT_COPIES = 128
 """The server does the work of a copy, and one client requests those of the whole cluster."""
@@ -71,7 +73,8 @@ def wait_for(coroutine: Coroutine[Any, Any, Item]) -> Item:
     except KeyboardInterrupt:
         wait_for(cancel_task())
         raise
-    return tasks[0].result()
+    with translate_request_errors():
+        return tasks[0].result()
 
 
 async def run_all(*coroutines: Awaitable[Any]) -> list[Any]:

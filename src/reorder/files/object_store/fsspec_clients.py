@@ -19,6 +19,7 @@ from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Suf
 from zarr.storage import FsspecStore
 
 from reorder.files.backend_source import ReaderIdentity, identify_reader
+from reorder.files.http_requests import parse_http_time
 from reorder.files.locations import find_origin_url, get_protocols, is_cache, join_key
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_all, run_concurrently, wait_for
 from reorder.files.object_store.s3_transfers import (
@@ -32,9 +33,9 @@ from reorder.files.object_store.store_client import (
     StoreClient,
     Upload,
     make_object_info,
-    translate_transient_errors,
 )
 from reorder.files.object_store.tar_members import serialize_tar_reads
+from reorder.files.request_errors import translate_request_errors
 from reorder.files.zarr_keys import is_foreign_entry
 from reorder.primitives.block_store import Buffer, RangeRead
 from reorder.primitives.s3_variables import add_s3_variables
@@ -117,7 +118,7 @@ class FsspecClient(StoreClient):
 
     async def read_version(self, key: str) -> str:
         self.invalidate_cache()
-        with translate_transient_errors(path := self._get_path(key)):
+        with translate_request_errors(path := self._get_path(key)):
             return make_object_info(await self.store.fs._info(path)).version
 
     async def read_object(self, key: str, byte_range: ByteRequest | None = None) -> bytes | None:
@@ -325,6 +326,10 @@ class S3Client(FsspecClient):
 
     async def read_version(self, key: str) -> str:
         return make_object_info(await self._call_object("head_object", key)).version
+
+    async def read_server_time(self, key: str) -> int | None:
+        response = await self._call_object("head_object", key)
+        return parse_http_time(response["ResponseMetadata"]["HTTPHeaders"].get("date"))
 
     async def delete_objects(self, keys: Collection[str]) -> None:
         await self._delete_batches({key: {} for key in keys})
@@ -586,7 +591,11 @@ def _get_error_code(error: OSError) -> str | None:
 
 
 def _describe_objects(entries: Mapping[str, Any]) -> dict[str, ObjectInfo]:
-    return {name: make_object_info(item) for name, item in entries.items() if name and name[-1] != "/"}
+    return {
+        name: make_object_info(item, item["LastModified"].timestamp() if "LastModified" in item else None)
+        for name, item in entries.items()
+        if name and name[-1] != "/"
+    }
 
 
 def _advance_listing(options: dict[str, Any], markers: Mapping[str, Any], old_markers: set[Hashable]) -> bool:

@@ -1,13 +1,15 @@
 """Reads the objects of an array concurrently, and compares their versions with the listing of its opening."""
 
+import json
 import os
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from contextvars import copy_context
 from dataclasses import dataclass
+from functools import partial
 from math import prod
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 from urllib.parse import unquote
 
 import numpy as np
@@ -26,6 +28,7 @@ from reorder.files.object_store.event_loop import (
     wait_for,
     wait_for_all,
 )
+from reorder.files.object_store.http_versions import HttpVersions, record_http_versions
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient
 from reorder.files.posix.fingerprints import FileFingerprint, combine_clock_waits, take_fingerprint
 from reorder.files.zarr_layout import ZarrLayout, count_cells
@@ -52,18 +55,18 @@ class StoredObject:
         self._client = client
         self._key = key
         self._whole_object: bytes | None = None
-        self.version_hashes: list[int | None] = []
-        """For each request, that of the version that it read, if the response told it."""
+        self.versions: list[str | None] = []
+        """For each request, the version that it read, if the response told it."""
 
     def read_all(self, byte_range: ByteRequest | None = None) -> bytes:
-        self.version_hashes.append(None)
+        self.versions.append(None)
         try:
             data, version = self._client.download_object(self._key, byte_range)
         except Exception as error:
             raise RequestError(_make_request_error(self._client, self._key, error)) from None
         if data is None:
             raise AbsentObjectError
-        self.version_hashes[-1] = None if version is None else _hash_text(version)
+        self.versions[-1] = version
         read_counter.add_bytes(len(data))
         return data
 
@@ -119,6 +122,7 @@ class ObjectSnapshot:
     """None if versions, or the snapshot of a repository, detect every change of a chunk."""
     metadata: str | None = None
     """The result of _read_metadata at the opening. Pins cannot detect new packing before the first read."""
+    http_versions: HttpVersions | None = None
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         """Up to release 0.4, a store without versions had the time of its opening in place of pins."""
@@ -148,20 +152,25 @@ class ObjectSnapshot:
             # The context collects the files that the store opens.
             context = copy_context()
             try:
-                for _ in pool.map(lambda read: context.copy().run(self._read_file, read), reads):
-                    pass
+                versions = dict(pool.map(lambda read: context.copy().run(self._read_file, read), reads))
             except CorruptSourceError:
                 self._check_metadata()  # The chunk may have the codecs of a newer array.
                 raise
-        self._check_metadata()
+        if (metadata := self._check_metadata()) is not None and self.http_versions is not None:
+            search = self.http_versions.find_changed_file(versions, metadata.version, metadata.get_shape())
+            if change := wait_for(search):
+                raise self._make_change_error(*change)
 
-    def _check_metadata(self) -> None:
-        if self.metadata is not None:
-            metadata = _read_metadata(self.client, self.prefix, self.metadata_name)
-            if metadata is None or not decodes_alike(metadata, self.metadata):
-                raise self._make_change_error(self.metadata_name, "replaced" if metadata else "removed")
+    def _check_metadata(self) -> "_Metadata | None":
+        if self.metadata is None:
+            return None
+        metadata = _read_metadata(self.client, self.prefix, self.metadata_name)
+        if metadata is None or not decodes_alike(metadata.text, self.metadata):
+            raise self._make_change_error(self.metadata_name, "replaced" if metadata else "removed")
+        return metadata
 
-    def _read_file(self, file_read: FileRead) -> None:
+    def _read_file(self, file_read: FileRead) -> tuple[str, str | None]:
+        """Return the name and the version of the file: None if it is absent, and "" if that is unknown."""
         name, read = file_read
         file, expected_version = (
             StoredObject(self.client, join_key(self.prefix, name)),
@@ -178,17 +187,20 @@ class ObjectSnapshot:
             if expected_version is not None:
                 raise self._make_change_error(name, "removed") from None
             read(None)
+            if not is_unlisted:
+                self._check_unchanged(name, file.versions, expected_version)
+            return name, None
         except RequestError as carrier:
             # A range that is past the end of a replaced object is refused too.
             with suppress(Exception):
-                if self._has_other_version(name, file.version_hashes, expected_version):
+                if self._has_other_version(name, file.versions, expected_version):
                     carrier.args = (self._make_change_error(name, "modified"),)
             raise carrier.args[0] from carrier.args[0].__cause__
         except CorruptSourceError:
-            self._check_unchanged(name, file.version_hashes, expected_version)
+            self._check_unchanged(name, file.versions, expected_version)
             raise
-        if not is_unlisted:
-            self._check_unchanged(name, file.version_hashes, expected_version)
+        self._check_unchanged(name, file.versions, expected_version)
+        return name, (file.versions and file.versions[-1]) or ""
 
     def _find_version(self, name: str) -> int | None:
         if (versions := self.versions) is None:
@@ -199,7 +211,7 @@ class ObjectSnapshot:
         return int(versions[1, index]) if is_listed else None
 
     def _check_unchanged(
-        self, name: str, read_versions: list[int | None], expected_version: int | None
+        self, name: str, read_versions: list[str | None], expected_version: int | None
     ) -> None:
         if self._has_other_version(name, read_versions, expected_version):
             raise self._make_change_error(name, "modified")
@@ -210,17 +222,17 @@ class ObjectSnapshot:
             self.fingerprints[path].check()
 
     def _has_other_version(
-        self, name: str, read_versions: list[int | None], expected_version: int | None
+        self, name: str, read_versions: list[str | None], expected_version: int | None
     ) -> bool:
         if expected_version is None:
             return False
         versions = set(read_versions)
         if not versions or None in versions:
             try:
-                versions.add(_hash_text(wait_for(self.client.read_version(join_key(self.prefix, name)))))
+                versions.add(wait_for(self.client.read_version(join_key(self.prefix, name))))
             except FileNotFoundError:
                 raise self._make_change_error(name, "removed") from None
-        return bool(versions - {None, expected_version})
+        return any(_hash_text(version) != expected_version for version in versions if version is not None)
 
     def _make_change_error(self, name: str, change: str) -> OSError:
         return SourceChangedError(f"{self.path}/{name} was {change} after it was opened; open it again")
@@ -245,14 +257,42 @@ class PrefetchedListing:
         self._call = None
 
 
-def _read_metadata(client: StoreClient, prefix: str, metadata_name: str) -> str | None:
+class _Metadata(NamedTuple):
+    text: str
+    """The result of reduce_metadata."""
+    version: str
+
+    def get_shape(self) -> tuple[int, ...]:
+        return tuple(json.loads(self.text)[0]["shape"])
+
+
+def _read_metadata(client: StoreClient, prefix: str, metadata_name: str) -> _Metadata | None:
     """Return None if the array does not exist."""
     names = [metadata_name, ".zattrs"] if metadata_name == ".zarray" else [metadata_name]
     try:
-        documents = wait_for_all(*[client.read_object(join_key(prefix, name)) for name in names])
+        responses = wait_for_all(*[client.read_with_version(join_key(prefix, name), None) for name in names])
     except Exception as error:
         raise _make_request_error(client, join_key(prefix, metadata_name), error) from None
-    return None if documents[0] is None else reduce_metadata(*documents)
+    documents, versions = zip(*responses, strict=True)
+    return None if documents[0] is None else _Metadata(reduce_metadata(*documents), versions[0] or "")
+
+
+def _invalidate_later_chunks(
+    objects: dict[str, ObjectInfo],
+    opening_time: int,
+    layout: ZarrLayout,
+    read_metadata: Callable[[], _Metadata | None],
+) -> None:
+    """Give the chunks that were written after opening_time a version that no read matches."""
+    names = [name for name, info in objects.items() if int(info.modification_time or 0) > opening_time]
+    if names := [name for name in names if layout.find_position(name) is not None]:
+        shape = (
+            metadata.get_shape()
+            if (metadata := read_metadata()) and metadata.text != "null"
+            else layout.shape
+        )
+        if not all(layout.is_extended(name, shape) for name in names):  # Otherwise they are an append.
+            objects.update(dict.fromkeys(names, ObjectInfo(None, "later than the opening")))
 
 
 def _make_version_table(objects: Mapping[str, ObjectInfo]) -> NDArray[np.uint64]:
@@ -278,6 +318,7 @@ def take_object_snapshot(
     metadata_name: str,
     layout: ZarrLayout,
     listing: PrefetchedListing | None = None,
+    opening_time: int | None = None,
 ) -> ObjectSnapshot:
     """An array is pinned unless a listing has the version of each of its objects."""
     path = client.get_url(prefix)
@@ -305,15 +346,22 @@ def take_object_snapshot(
         objects = (listing and listing.wait_for_objects()) or {}
         if metadata_name not in objects and client.store.supports_listing:
             objects = wait_for(client.list_key_ranges(prefix, boundaries))
+    read_metadata = partial(_read_metadata, client, prefix, metadata_name)
+    if opening_time is not None:
+        _invalidate_later_chunks(objects, opening_time, layout, read_metadata)
     # A listing without the metadata, which is known to exist, says nothing about the chunks.
     versions = _make_version_table(objects) if metadata_name in objects else None
-    pins, metadata = None, None
+    pins, metadata, http_versions = None, None, None
     if (
         versions is None
         or not client.has_complete_versions
         or not all(item.version for item in objects.values())
     ):
-        pins, metadata = Pins(f"{path}/"), _read_metadata(client, prefix, metadata_name)
+        pins, metadata = Pins(f"{path}/"), read_metadata()
+        if client.has_samples:
+            http_versions = wait_for(
+                record_http_versions(client, prefix, metadata_name, layout, opening_time)
+            )
     identity = client.identify_files()
     local_paths = filter(None, {client.find_local_file(join_key(prefix, name)) for name in objects})
     with combine_clock_waits():
@@ -323,5 +371,15 @@ def take_object_snapshot(
     if identity is not None and not all(map(os.path.isabs, fingerprints)):
         identity = identity._replace(directory=os.getcwd())
     return ObjectSnapshot(
-        client, prefix, path, versions, concurrency, metadata_name, identity, fingerprints, pins, metadata
+        client,
+        prefix,
+        path,
+        versions,
+        concurrency,
+        metadata_name,
+        identity,
+        fingerprints,
+        pins,
+        metadata.text if metadata else None,
+        http_versions,
     )

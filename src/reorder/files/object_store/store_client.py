@@ -4,8 +4,8 @@ The libraries below the store handle credentials and retries.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Collection, Hashable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Awaitable, Callable, Collection, Hashable, Mapping, Sequence
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 from zarr.abc.store import ByteRequest, Store
@@ -14,6 +14,7 @@ from zarr.core.buffer.cpu import Buffer
 from zarr.storage import MemoryStore
 
 from reorder.files.backend_source import ReaderIdentity, identify_reader
+from reorder.files.http_requests import FileSample
 from reorder.files.locations import join_key
 from reorder.files.object_store.event_loop import run_all, run_concurrently, wait_for
 from reorder.files.zarr_keys import NODE_METADATA_NAMES, is_foreign_entry
@@ -21,7 +22,6 @@ from reorder.primitives import block_store
 from reorder.primitives.public_pickles import remove_credentials
 
 _VERSION_FIELDS = ("ETag", "etag", "e_tag", "generation", "mtime", "last_modified", "Last-Modified")
-_TRANSIENT_STATUSES = (408, 429, 500, 502, 503, 504)
 _CREATE_RETRY_SECONDS = (0.1, 0.5, 2.0)
 
 
@@ -29,6 +29,8 @@ class ObjectInfo(NamedTuple):
     size: int | None
     version: str
     """Changes with the contents. Empty if the store does not tell."""
+    modification_time: float | None = None
+    """Only in a listing, by a client that implements read_server_time."""
 
 
 class Upload(NamedTuple):
@@ -53,25 +55,9 @@ class NodeContents(NamedTuple):
         return not all(map(is_foreign_entry, self.names)) or any(self.documents.values())
 
 
-class ServiceUnavailableError(OSError):
-    """A server has answered with a status that says nothing about the object."""
-
-
-@contextmanager
-def translate_transient_errors(url: str) -> Iterator[None]:
-    """Over HTTP, fsspec raises FileNotFoundError from any error of a request for the version of url."""
-    try:
-        yield
-    except FileNotFoundError as error:
-        if (status := getattr(error.__cause__, "status", None)) not in _TRANSIENT_STATUSES:
-            raise
-        message = f"cannot read the version of {remove_credentials(url)}: HTTP status {status}"
-        raise ServiceUnavailableError(message) from None
-
-
-def make_object_info(fields: Any) -> ObjectInfo:
+def make_object_info(fields: Any, modification_time: float | None = None) -> ObjectInfo:
     version = next((str(fields[name]).strip('"') for name in _VERSION_FIELDS if fields.get(name)), "")
-    return ObjectInfo(fields.get("size", fields.get("Size")), version)
+    return ObjectInfo(fields.get("size", fields.get("Size")), version, modification_time)
 
 
 class StoreClient:
@@ -79,6 +65,8 @@ class StoreClient:
 
     is_writable_by_tasks = False
     has_uploads = False
+    has_samples = False
+    """Whether read_sample is implemented. A version from read_with_version is then an encoded Validator."""
     has_range_listings = False
     """Whether list_key_ranges uses its boundaries."""
     has_server_copies = False
@@ -143,6 +131,14 @@ class StoreClient:
     ) -> tuple[bytes | None, str | None]:
         """Also return the version that was read, if the same response tells it."""
         return await self.read_object(key, byte_range), None
+
+    async def read_sample(self, key: str) -> FileSample | None:
+        """Return None if the object is absent."""
+        raise NotImplementedError
+
+    async def read_server_time(self, key: str) -> int | None:
+        """Return the present time on the clock that dates the objects, if known. key names one of them."""
+        return sample.server_time if self.has_samples and (sample := await self.read_sample(key)) else None
 
     async def write_object(self, key: str, data: bytes) -> None:
         await self.store.set(key, Buffer.from_bytes(data))

@@ -3,6 +3,7 @@
 import copy
 import inspect
 import os
+import secrets
 from collections.abc import Iterator
 from functools import partial
 from typing import Any
@@ -25,9 +26,11 @@ from reorder.files.opened_arrays import record_sources
 from reorder.files.posix.fingerprints import combine_clock_waits, take_fingerprint
 from reorder.files.posix.staging import wait_for_publications
 from reorder.files.reader_conversion import FINGERPRINT_ATTRIBUTE
+from reorder.files.request_errors import translate_request_errors
 from reorder.files.sessions import find_usable_session
 from reorder.files.zarr_opening import check_decoding_attributes, is_readable_by_tasks, wait_for_writers
 from reorder.files.zarr_overlay import OverlayStore
+from reorder.xarray.compat import byte_range_files
 from reorder.xarray.compat.many_files import open_in_tasks
 from reorder.xarray.compat.patching import Original, Patch
 from reorder.xarray.compat.readers import find_zarr_array, prepare_sources, record_identity
@@ -159,7 +162,8 @@ def open_zarr_group(
             store = StorePath(store, node_path) if node_path else store
     if is_remote_url(store):
         storage_options = complete_storage_options(store, storage_options) or None
-    return original(store=store, group=group, storage_options=storage_options, **options)
+    with translate_request_errors():
+        return original(store=store, group=group, storage_options=storage_options, **options)
 
 
 def create_file_manager(original: Original, manager: Any, opener: Any, *args: Any, **options: Any) -> None:
@@ -175,6 +179,10 @@ def create_file_manager(original: Original, manager: Any, opener: Any, *args: An
         if options.get("share"):
             # xarray would share the handle of a file that had this path before it was replaced.
             options["manager_id"] = fingerprint.version
+    elif args and isinstance(args[0], str) and byte_range_files.BYTE_RANGE_URL_PATTERN.fullmatch(args[0]):
+        args = (byte_range_files.add_opening_field(args[0]), *args[1:])
+    elif options.get("share") and options.get("manager_id") is None:
+        options["manager_id"] = secrets.token_hex()  # The shared handle may have an older version.
     original(manager, opener, *args, **options)
     if FINGERPRINT_ATTRIBUTE in vars(manager):
         register_manager(manager, fingerprint)
@@ -190,5 +198,6 @@ PATCHES = [
     Patch(api, "_protect_dataset_variables_inplace", identify_variables),
     Patch(zarr_backend, "_get_open_params", open_zarr_group),
     Patch(CachingFileManager, "__init__", create_file_manager),
+    *byte_range_files.PATCHES,
 ]
-PRIVATE_ATTRIBUTES = ["xarray:Dataset._replace_with_new_dims"]
+PRIVATE_ATTRIBUTES = ["xarray:Dataset._replace_with_new_dims", *byte_range_files.PRIVATE_ATTRIBUTES]

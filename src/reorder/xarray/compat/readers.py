@@ -7,7 +7,6 @@ import copy
 import io
 import os
 import pickle
-import re
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
@@ -26,14 +25,13 @@ from reorder.files.captured_reader import CapturedReader
 from reorder.files.decoding import DecodedSource
 from reorder.files.gdal_options import capture_gdal_credentials, capture_gdal_options
 from reorder.files.hdf5_chunks import has_known_filters
-from reorder.files.hdf5_sources import add_source_files
+from reorder.files.hdf5_sources import add_source_files, has_external_links
 from reorder.files.locations import find_origin_url
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
 from reorder.files.object_store.credentials import capture_user_object, pack_source
 from reorder.files.object_store.store_client import (
     ObjectInfo,
     make_object_info,
-    translate_transient_errors,
 )
 from reorder.files.omitted_entries import OmittedArray
 from reorder.files.opened_arrays import get_opened_source
@@ -49,11 +47,13 @@ from reorder.files.reader_conversion import (
     BackendVariable,
     convert_backend,
     convert_wrappers,
+    find_range_variable,
     get_wrapper_chain,
     is_xarray_object,
 )
-from reorder.files.remote_netcdf import HttpFileInfo, PackingCheckedVariable, make_http_info, read_packing
+from reorder.files.remote_netcdf import HttpFileInfo, PackingCheckedVariable, read_packing, request_http_info
 from reorder.files.remote_rasters import get_opener
+from reorder.files.request_errors import translate_request_errors
 from reorder.files.source_protocol import FileChanges, VersionedSource
 from reorder.files.zarr_metadata import get_chunk_grid
 from reorder.files.zarr_opening import is_readable_by_tasks
@@ -64,12 +64,12 @@ from reorder.primitives.source_io import read_counter
 from reorder.primitives.tiling import make_single_tile
 from reorder.protocol.grid import Grid, Region, get_grid_shape
 from reorder.protocol.version import encode_dtype
+from reorder.xarray.compat.byte_range_files import BYTE_RANGE_URL_PATTERN, remove_opening_field
 
 _IDENTITY_ATTRIBUTE = "_reorder_identity"
 """Of the array of another library's backend."""
 _INFO_ATTRIBUTE = "_reorder_object_info"
 """Of the file manager of a remote NetCDF file, and of its arrays, because a copy of the manager lacks it."""
-_BYTE_RANGE_URL_PATTERN = re.compile(r"(https?://[^#]*)#.*\bbytes\b.*")
 _OPENING_ATTRIBUTE = "_reorder_opening"
 """Of the array of any backend, or of its file manager."""
 _FINGERPRINTED_ENGINES = ("cfgrib.", "rioxarray.")
@@ -214,9 +214,13 @@ class FileObjectSource(VersionedSource):
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         try:
-            values = np.asarray((self._get_current_reader() if self.is_reopened else self.reader)[slices])
-        finally:
-            self.check_version()
+            with translate_request_errors(self.file_path):
+                values = np.asarray((self._get_current_reader() if self.is_reopened else self.reader)[slices])
+        except Exception as error:
+            if not isinstance(error, SourceChangedError):
+                self.check_version()
+            raise
+        self.check_version()
         read_counter.add_bytes(values.nbytes)
         return values
 
@@ -230,18 +234,22 @@ class FileObjectSource(VersionedSource):
     def _read_fields(self) -> Any:
         self.file_system.invalidate_cache(self.file_path)
         try:
-            with translate_transient_errors(self.file_path):
+            with translate_request_errors(self.file_path):
                 return self.file_system.info(self.file_path)
         except FileNotFoundError:
             raise make_change_error(self.path, exists=False) from None
 
     def check_version(self) -> str:
         """Return the current ETag or time, which may differ from the opening's if that is no version."""
-        size, version = make_object_info(fields := self._read_fields())
+        size, version, _ = make_object_info(fields := self._read_fields())
         info = self.opened_info
         is_rewritten = isinstance(info, HttpFileInfo) and info.is_rewritten(fields)
         if size != info.size or info.version not in ("", version) or is_rewritten:
             raise make_change_error(self.path, exists=True)
+        if isinstance(info, HttpFileInfo) and version != vars(self).get("_compared_version"):
+            if info.has_other_bytes(fields, self.file_system, self.file_path):
+                raise make_change_error(self.path, exists=True)
+            vars(self)["_compared_version"] = version if fields.get("ETag") else None
         read_counter.has_unverified_read |= not self.opened_info.version
         return version
 
@@ -302,7 +310,7 @@ def record_identity(reader: Any) -> None:
 def _record_packing(backend: Any) -> None:
     opened = _find_file(backend)[1]
     is_remote = "://" in opened if isinstance(opened, str) else hasattr(opened, "fs")
-    if not is_remote or type(backend).__name__ not in _NETCDF_BACKENDS:
+    if not is_remote or type(backend).__name__ not in _NETCDF_BACKENDS or find_range_variable(backend):
         return
     if not ((info := get_object_info(backend)) and info.version):
         opening = _get_pinned_opening(backend)
@@ -324,7 +332,7 @@ def pin_backend(backend: Any, source: Any, tiles: Grid | None = None) -> PinnedS
     """source reads the values of backend. The first call for an opening divides tiles into its cells."""
     opened = _find_file(backend)[1]
     path = opened if isinstance(opened, str) else getattr(opened, "path", type(backend).__name__)
-    name = f"{remove_credentials(str(path))} {getattr(backend, 'variable_name', '')}"
+    name = f"{remove_credentials(remove_opening_field(str(path)))} {getattr(backend, 'variable_name', '')}"
     if tiles is None or get_grid_shape(tiles) != tuple(backend.shape):
         tiles = make_single_tile(tuple(backend.shape))
     limits = _RASTER_CELL_LIMITS if type(backend).__module__.startswith("rioxarray.") else _CELL_LIMITS
@@ -344,7 +352,18 @@ def record_object_info(backend: Any) -> None:
             if _INFO_ATTRIBUTE not in vars(manager):
                 vars(manager)[_INFO_ATTRIBUTE] = None  # A failed request is not repeated for each variable.
                 vars(manager)[_INFO_ATTRIBUTE] = _read_object_info(opened, *location)
+                _name_earlier_version(manager, opened)
             vars(backend).setdefault(_INFO_ATTRIBUTE, vars(manager)[_INFO_ATTRIBUTE])
+
+
+def _name_earlier_version(manager: Any, opened: Any) -> None:
+    """The pickle of a file of s3fs omits its version_id, but keeps one that is a part of its path."""
+    if (version_id := getattr(opened, "version_id", None)) and "?versionId=" not in opened.path:
+        opened.fs.invalidate_cache(opened.path)
+        with suppress(FileNotFoundError):
+            if opened.fs.info(opened.path).get("VersionId") == version_id:
+                return  # A URL with a query could not be stored.
+        manager._args = (opened.fs.open(f"{opened.path}?versionId={version_id}"), *manager._args[1:])
 
 
 def get_object_info(backend: Any) -> ObjectInfo | HttpFileInfo | None:
@@ -370,7 +389,7 @@ def _locate_object(manager: Any, opened: Any) -> tuple[Any, str] | None:
     # A cache of fsspec has the attribute of its target, but must not depend on the server.
     if isinstance(opened, str) and getattr(type(owner), "async_impl", False):
         return owner, opened
-    if isinstance(opened, str) and (match := _BYTE_RANGE_URL_PATTERN.fullmatch(opened)):
+    if isinstance(opened, str) and (match := BYTE_RANGE_URL_PATTERN.fullmatch(opened)):
         with suppress(ImportError):
             return import_module("fsspec").filesystem("http"), match[1]
     return (opened.fs, opened.path) if hasattr(opened, "fs") and hasattr(opened, "path") else None
@@ -380,9 +399,10 @@ def _read_object_info(opened: Any, file_system: Any, path: str) -> ObjectInfo | 
     fields = getattr(opened, "details", None) or {}
     if not make_object_info(fields).version:
         file_system.invalidate_cache(path)
-        with translate_transient_errors(path):
+        with translate_request_errors(path):
             fields = file_system.info(path)
-    return make_http_info(fields) if path.startswith(("http://", "https://")) else make_object_info(fields)
+    is_http = path.startswith(("http://", "https://"))
+    return request_http_info(fields, file_system, path) if is_http else make_object_info(fields)
 
 
 def _find_file(backend: Any) -> tuple[Any, Any]:
@@ -429,7 +449,9 @@ def make_reader_source(reader: Any, tiles: Grid | None = None) -> tuple[object, 
     fingerprint = _take_opened_fingerprint(manager, path)
     name = getattr(backend, "variable_name", "")
     variable_path = os.path.join("/", getattr(datastore, "_group", None) or "", name)
-    fingerprint = add_source_files(fingerprint, variable_path)
+    variable = opened_variables.get({}).get(name)
+    if variable is None or not variable.encoding.get("chunksizes") or has_external_links(fingerprint):
+        fingerprint = add_source_files(fingerprint, variable_path)
     if type(backend).__name__ != "NetCDF4ArrayWrapper":
         # The backend opens the path that it was given, so the fingerprint must follow the same links.
         converted = _convert_reader(reader)
@@ -437,7 +459,7 @@ def make_reader_source(reader: Any, tiles: Grid | None = None) -> tuple[object, 
         closer = None if is_closing else datastore or manager
         return FileSource(converted, fingerprint.path, closer, fingerprint._replace(path=path)), None
     is_auto_complex = bool(manager._kwargs.get("auto_complex"))
-    if (variable := opened_variables.get({}).get(name)) is not None:
+    if variable is not None:
         chunk_shape, filters = variable.encoding.get("chunksizes"), variable.encoding
     else:
         with backend.datastore.lock:
