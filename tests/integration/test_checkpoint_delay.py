@@ -1,5 +1,7 @@
 """The client writes an automatic checkpoint itself while a launch of the program runs."""
 
+import importlib
+import sys
 import time
 from contextlib import ExitStack
 
@@ -12,6 +14,7 @@ import reorder as ro
 from reorder.files.checkpoints.catalog import read_manifest
 from reorder.files.checkpoints.maintenance import prune_checkpoints
 from reorder.files.object_store.block_store import open_block_store
+from tests.checkpoint_support import read_saved_arrays
 from tests.integration.test_automatic_checkpoints import start_cluster
 from tests.integration.test_opened_versions import serve_directory
 
@@ -111,3 +114,51 @@ def test_reference_to_a_file_is_written_during_a_launch(tmp_path):
     with start_cluster(url, nodes=1) as cluster, ro.connect(cluster) as client:
         for name in arrays:
             np.testing.assert_array_equal(client.get_published(name), values[::-2].T)
+
+
+ENGINE_MODULE = """
+import numpy as np
+import xarray as xr
+from xarray.core import indexing
+
+SCALE = 1
+
+def install_offset():
+    np.test_offset = 100
+
+class ScaledArray(xr.backends.BackendArray):
+    shape, dtype = (6,), np.dtype(float)
+
+    def __init__(self, path):
+        self.path = path
+
+    def __getitem__(self, key):
+        values = np.fromfile(self.path) * SCALE + getattr(np, "test_offset", 0)
+        support = indexing.IndexingSupport.BASIC
+        return indexing.explicit_indexing_adapter(key, self.shape, support, values.__getitem__)
+
+class ScaledBackend(xr.backends.BackendEntrypoint):
+    def open_dataset(self, filename_or_obj, *, drop_variables=None):
+        return xr.Dataset({"v": ("x", indexing.LazilyIndexedArray(ScaledArray(str(filename_or_obj))))})
+"""
+
+
+@pytest.mark.long
+def test_reference_is_written_with_the_captured_engine_and_the_setups_during_a_launch(
+    tmp_path, monkeypatch, request
+):
+    (module_path := tmp_path / "scaled_engine.py").write_text(ENGINE_MODULE)
+    np.arange(6.0).tofile(tmp_path / "v.bin")
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(np, "test_offset", 0, raising=False)
+    engine = importlib.import_module("scaled_engine")
+    request.addfinalizer(lambda: sys.modules.pop("scaled_engine"))
+    engine.SCALE = 3
+    with start_cluster(url := tmp_path / "store") as cluster, ro.connect(cluster) as client:
+        client.register_setup(engine.install_offset)
+        client.publish("first", ro.zeros(1))
+        array = xr.open_dataset(tmp_path / "v.bin", engine=engine.ScaledBackend, chunks={"x": 2}).v.data
+        publish_reference(client, "second", array)
+        module_path.write_text(ENGINE_MODULE.replace("* SCALE", "* -SCALE"))
+        assert is_written_during_a_launch(client, url, timeout=60)
+        np.testing.assert_array_equal(read_saved_arrays(url)["second"], np.arange(6.0) * 3 + 100)

@@ -1,12 +1,11 @@
 """During a launch, only the client writes an automatic checkpoint."""
 
-import numpy as np
 import pytest
 
 import reorder as ro
 from reorder.files.checkpoints.client_writing import ClientWrite
 from tests.integration.test_automatic_checkpoints import connect_to_new_cluster
-from tests.integration.test_checkpoint_delay import is_written_during_a_launch, publish_reference
+from tests.integration.test_checkpoint_delay import is_written_during_a_launch
 
 pytestmark = [
     pytest.mark.long,
@@ -25,13 +24,4 @@ def test_nodes_write_a_value_that_is_too_large_for_the_client(tmp_path, monkeypa
     with connect_to_new_cluster(tmp_path) as client:
         client.publish("first", ro.zeros(1))
         client.publish("second", ro.arange(1 << 20).persist())
-        assert is_written_during_a_launch(client, tmp_path, timeout=3)
-
-
-def test_reference_of_a_client_with_a_setup_is_written_during_a_launch(tmp_path):
-    with connect_to_new_cluster(tmp_path) as client:
-        client.register_setup(lambda: None)
-        client.publish("first", ro.zeros(1))
-        ro.to_zarr(ro.asarray(np.arange(4)), tmp_path / "archive")
-        publish_reference(client, "second", ro.from_zarr(tmp_path / "archive"))
         assert is_written_during_a_launch(client, tmp_path, timeout=3)

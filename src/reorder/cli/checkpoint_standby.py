@@ -118,7 +118,7 @@ class CommitReader:
         if (series := self.open_series()) is None:
             return
         method = WriteMethod(
-            lambda: closing(ClientWrite(self._fetch_blocks, self.store, is_cancelled, has_setups=False)),
+            lambda: closing(ClientWrite(self._fetch_blocks, self.store, is_cancelled)),
             lambda: nullcontext(self._fetch_names()),
             is_cancelled,
             lambda failure: False,

@@ -420,9 +420,9 @@ class Checkpointer:
     def _write_from_client(self, repeats_failures: bool, is_cancelled: threading.Event) -> bool:
         """Return whether a checkpoint was written. It does not restart the interval, and prunes nothing."""
         fetch_blocks = partial(fetch_committed_blocks, self._session.channel, is_cancelled)
-        has_setups = bool(registered_setups.get(self._session))
+        setups = registered_setups.get(self._session, ())
         method = WriteMethod(
-            lambda: closing(ClientWrite(fetch_blocks, self.store, is_cancelled, has_setups)),
+            lambda: closing(ClientWrite(fetch_blocks, self.store, is_cancelled, setups)),
             lambda: nullcontext(self._fetch_names()),
             is_cancelled,
             lambda failure: failure.needs_tasks or (not repeats_failures and self._is_skipped(failure)),

@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 from reorder.array.core.array import Array
 from reorder.driver.channel import WAIT_SLICE_SECONDS, Channel
 from reorder.errors import NodeLostError
-from reorder.files.captured_reader import Definitions
 from reorder.files.checkpoints.arrays import ArrayEntry, BoxReport, CheckpointSink
 from reorder.files.checkpoints.restoring import is_checkpoint_source
 from reorder.files.checkpoints.source_process import ProcessPayload, SourceProcesses
@@ -31,12 +30,13 @@ from reorder.primitives.expressions import (
 )
 from reorder.primitives.expressions.traversal import replace_sources
 from reorder.protocol.grid import Region, get_cell_region, make_full_region
+from reorder.user_code.setups import Setups
 
 MAX_CONCURRENT_BOXES = 4
 
 
 class FileReferenceError(Exception):
-    """A read needs the user's code or setup functions, which only an executor provides."""
+    """A value is computed from a file, which only an executor does."""
 
     def __init__(self) -> None:
         super().__init__("only tasks can read this value, and they could not run")
@@ -70,11 +70,11 @@ class ClientWrite(CheckpointWrite):
         fetch_blocks: Callable[[Reads], Reader],
         store: BlockStore,
         is_cancelled: threading.Event,
-        has_setups: bool,
+        setups: Setups = (),
     ) -> None:
         super().__init__(store, is_incremental=True, restored_check="skip")
         self._fetch_blocks, self._is_cancelled = fetch_blocks, is_cancelled
-        self._has_setups, self._processes = has_setups, SourceProcesses(is_cancelled)
+        self._processes = SourceProcesses(is_cancelled, setups)
 
     def close(self) -> None:
         self._processes.close()
@@ -83,8 +83,6 @@ class ClientWrite(CheckpointWrite):
         def redirect_source(source: Source) -> Source:
             if source.scratch_name or is_checkpoint_source(source):
                 return source
-            if self._has_setups or Definitions.__name__.encode() in source.source.data:
-                raise FileReferenceError
             return replace(source, source=ProcessPayload(source.source.data, self._processes))
 
         if is_derived(expression := array.get_expression()):

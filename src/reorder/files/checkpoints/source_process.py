@@ -19,13 +19,15 @@ from reorder.errors import SourceChangedError
 from reorder.primitives.payload import Payload
 from reorder.primitives.pins import pin_registry
 from reorder.protocol.messages import FIRST_TASK_KEY, TaskOutput
+from reorder.user_code.package_state import PackageState
+from reorder.user_code.setups import Setups, run_setup
 
 
 class SourceProcesses:
-    """Starts one process for each concurrent read, and keeps it until close."""
+    """Starts one process for each concurrent read, and keeps it until close. Each first runs setups."""
 
-    def __init__(self, is_cancelled: threading.Event) -> None:
-        self._is_cancelled = is_cancelled
+    def __init__(self, is_cancelled: threading.Event, setups: Setups) -> None:
+        self._is_cancelled, self._setups = is_cancelled, setups
         self._processes: list[tuple[subprocess.Popen[bytes], Connection]] = []
         self._idle_connections: list[Connection] = []
 
@@ -67,6 +69,7 @@ class SourceProcesses:
                 start_new_session=True,
             )
             self._processes.append((process, connection := Connection(own_socket.detach())))
+        connection.send(self._setups)
         return connection
 
     def close(self) -> None:
@@ -94,10 +97,15 @@ class ProcessPayload(Payload):
 
 def serve_reads(connection: Connection) -> None:
     """Raise EOFError once the client has exited."""
+    PackageState()  # As in an executor, a reader then gets the captured modules and globals of the client.
+    pending_setups = list(connection.recv())
     while True:
         data, slices = connection.recv()
         pin_registry.begin_task({})
         try:
+            while pending_setups:
+                run_setup(pending_setups[0])
+                del pending_setups[0]
             values = Payload(data).load()[slices]
         except Exception as error:
             values = f"{type(error).__name__}: {error}"
