@@ -425,7 +425,7 @@ def test_publish_raises_if_the_wall_time_ends_its_checkpoint(tmp_path, monkeypat
             client.publish("first", x := ro.arange(4, chunks=2))
             monkeypatch.setattr(CheckpointWrite, "write_boxes", kill_nodes_and_write)
             set_deadline(monkeypatch, lambda *_: time.time() + 15)
-            monkeypatch.setattr(client._checkpointer, "_cancel_near_deadline", lambda: None)
+            monkeypatch.setattr(client._checkpointer, "_cancel_near_deadline", lambda _: None)
             with pytest.raises(ro.NodeLostError, match="latest checkpoint is number 1 "):
                 client.publish("second", x + 1)
         finally:

@@ -4,6 +4,7 @@ import errno
 import shutil
 import threading
 import time
+from concurrent.futures import CancelledError
 from math import inf
 
 import numpy as np
@@ -15,14 +16,17 @@ import reorder as ro
 from reorder.deploy.batch.deadline import estimate_lead
 from reorder.driver.frontend.session import Session
 from reorder.files.checkpoints.catalog import read_manifest
+from reorder.files.checkpoints.client_writing import ClientWrite
 from reorder.files.checkpoints.maintenance import prune_checkpoints
 from reorder.files.checkpoints.objects import get_write_prefix, make_write_id
+from reorder.files.checkpoints.threads import StoreProbe
 from reorder.files.checkpoints.writing import CheckpointWrite
 from reorder.files.object_store.block_store import open_block_store
 from reorder.primitives.block_store import DirectoryBlockStore
 from reorder.xarray import automatic_checkpoints
 from reorder.xarray.checkpoint_resumption import list_published_names
 from tests.checkpoint_support import read_saved_arrays
+from tests.faults.checkpoint_histories import runner
 from tests.integration.test_automatic_checkpoints import (
     connect_to_new_cluster,
     list_latest_names,
@@ -180,6 +184,44 @@ def test_publish_raises_if_the_jobs_end_after_its_commit_and_close_does_not(
             client.close()
     client.close()
     assert read_first_elements(tmp_path) == {"x": 1}
+
+
+def test_tasks_take_over_from_a_slow_client_write_once_a_block_has_ended(tmp_path, monkeypatch):
+    def read_until_cancelled(write, *arguments):
+        is_reading.set()
+        assert write._is_cancelled.wait(120)
+        raise CancelledError
+
+    is_reading = threading.Event()
+    monkeypatch.setattr(ClientWrite, "_read_region", read_until_cancelled)
+    with connect_to_new_cluster(tmp_path, nodes=1) as client:
+        client.publish("first", x := ro.arange(4))
+        client.publish("second", x + 1)
+        with ro.deferred(wait=False) as job:
+            _endless = ro.map_blocks(lambda tile: time.sleep(600), x, dtype=x.dtype)
+        client._checkpointer._due_time = 0
+        assert is_reading.wait(60)
+        job.cancel()
+        wait_until(lambda: list_latest_names(tmp_path) == ["first", "second"])
+
+
+def test_store_that_stops_during_the_tasks_of_a_write_releases_the_program(tmp_path, monkeypatch):
+    def check_store(probe):
+        if fault_path.with_suffix(".blocked").exists():
+            raise TimeoutError
+
+    monkeypatch.syspath_prepend(runner.DIRECTORY / "site")
+    monkeypatch.setattr(StoreProbe, "check_store", check_store)
+    with connect_to_new_cluster(url := tmp_path / "store", nodes=1) as client:
+        (fault_path := tmp_path / "store.fault").write_text("blocked")
+        try:
+            client.publish("x", x := ro.arange(4).persist())
+            assert int(x.map_blocks(np.negative).sum()) == -6
+            assert client.get_faults() == []
+        finally:
+            fault_path.unlink()
+            monkeypatch.undo()
+    assert list_latest_names(url) == ["x"]
 
 
 def test_shared_bytes_do_not_count_as_a_measured_write(tmp_path):

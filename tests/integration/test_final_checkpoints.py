@@ -58,6 +58,34 @@ def test_script_that_exits_without_close_writes_or_fails(tmp_path, is_store_brok
     assert list_latest_names(url) == ["first", "second"]
 
 
+def test_exit_after_a_publish_that_the_wall_time_has_ended_is_no_failure(tmp_path):
+    program = """
+import sys, time, reorder as ro
+from reorder.driver.frontend.session import Session
+from reorder.xarray import automatic_checkpoints
+
+def publish_and_end_jobs(session, *arguments):
+    publish(session, *arguments)
+    cluster.kill_node(0)
+    while session.channel.view.members:
+        time.sleep(0.01)
+
+automatic_checkpoints.find_write_deadline = lambda *_: 0.0
+cluster = ro.LocalCluster(1, "256MiB", executors_per_node=1, checkpoint=sys.argv[1])
+client = ro.connect(cluster)
+client.publish("x", ro.zeros(1))
+publish, Session.publish = Session.publish, publish_and_end_jobs
+try:
+    client.publish("x", ro.random.default_rng(0).random(1000).persist())
+except ro.NodeLostError:
+    print("raised")
+"""
+    result = subprocess.run(
+        [sys.executable, "-c", program, tmp_path], capture_output=True, text=True, check=False
+    )
+    assert (result.returncode, result.stdout) == (0, "raised\n"), result.stderr
+
+
 def test_thread_that_outlives_the_main_thread_writes_checkpoints(tmp_path):
     program = (
         "import os, sys, threading, reorder as ro\n"

@@ -11,7 +11,7 @@ import signal
 import sys
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from math import inf
 from pathlib import Path
@@ -55,6 +55,12 @@ RETRY_SECONDS = 10.0
 _logger = logging.getLogger("reorder.checkpoint")
 
 
+def _apply_client_state(series: CheckpointSeries, state: str) -> None:
+    """state is empty, or what deploy.checkpointing.write_after_exit has passed on."""
+    if state:
+        series.publication_time, series.unacknowledged_digests = json.loads(state)
+
+
 class _StandbyClient(Client):
     """A client that connects meanwhile waits for it."""
 
@@ -65,11 +71,8 @@ class _StandbyClient(Client):
         super().__init__(address, Settings(runahead=False, progress_bar=False))
 
     def write_pending_names(self, state: str = "") -> None:
-        """state is what Client passes on at its exit."""
         assert self.session
-        series = self._checkpointer.series
-        if state:
-            series.publication_time, series.unacknowledged_digests = json.loads(state)
+        _apply_client_state(self._checkpointer.series, state)
         self._checkpointer.write_pending_names(checks_store=True)
 
     def close(self) -> None:
@@ -86,7 +89,8 @@ class CommitReader:
 
     def __init__(self, address: str) -> None:
         self._downloader = Downloader(address, Settings())
-        settings = self._downloader.connection.checkpoint
+        self.connection = self._downloader.connection
+        settings = self.connection.checkpoint
         assert settings is not None
         self.store = open_block_store(settings.url, settings.options or None)
         self.series: CheckpointSeries | None = None
@@ -107,16 +111,19 @@ class CommitReader:
     def open_series(self) -> CheckpointSeries | None:
         """Return None if no client has used the store yet."""
         self._fetch_names()
-        certificate = self._downloader.connection.credentials.certificate
+        certificate = self.connection.credentials.certificate
         cluster_id = make_cluster_id(certificate, self._excerpt.history_id)
         if (record := read_cluster_record(self.store, cluster_id)) is not None:
             self.series = CheckpointSeries(self.store, cluster_id, record)
         return self.series
 
-    def write_changes(self, is_cancelled: threading.Event) -> None:
+    def write_changes(self, is_cancelled: threading.Event, state: str = "") -> None:
         """Raise ClusterError for the names that remain unsaved."""
         if (series := self.open_series()) is None:
             return
+        if state:
+            _apply_client_state(series, state)
+            series.save_record()
         method = WriteMethod(
             lambda: closing(ClientWrite(self._fetch_blocks, self.store, is_cancelled)),
             lambda: nullcontext(self._fetch_names()),
@@ -147,6 +154,7 @@ class Standby:
     def __init__(self, address: str) -> None:
         self._address, self._connection = address, read_connection_file(Path(address))
         self._written_cut_number = 0
+        self._logged_message = ""
         self._is_saved = False
         """At the last step, no client was attached and nothing was pending."""
         self._retry_time = self._attachment_time = -inf
@@ -176,7 +184,9 @@ class Standby:
                 write.get_result()
                 self._written_cut_number = self._reader.names.cut_number
             except Exception as error:
-                _logger.warning("No checkpoint was written while no client was attached: %s", error)
+                if (message := str(error)) != self._logged_message:
+                    self._logged_message = message
+                    _logger.warning("No checkpoint was written while no client was attached: %s", message)
                 self._retry_time = time.monotonic() + RETRY_SECONDS
             self.cancel_write()
         elif status.cut_number != self._written_cut_number and time.monotonic() >= self._retry_time:
@@ -191,10 +201,11 @@ class Standby:
 
     def end_cluster(self) -> str | None:
         self.cancel_write()
-        if have_coordinators_exited(self._connection.coordinators):
-            return None if self._is_saved else "the coordinators had stopped before, so names may be unsaved"
-        with finish_checkpoints(self._address, ELECTION_TIMEOUT) as message:
-            return message
+        if not have_coordinators_exited(self._connection.coordinators):
+            with finish_checkpoints(self._address, ELECTION_TIMEOUT) as message:
+                if message is None or not have_coordinators_exited(self._connection.coordinators):
+                    return message
+        return None if self._is_saved else "the coordinators had stopped before, so names may be unsaved"
 
 
 @contextmanager
@@ -207,19 +218,25 @@ def finish_checkpoints(address: str, timeout: float) -> Iterator[str | None]:
         message = None
         try:
             with announce_final_write((reader := CommitReader(address)).store):
-                _write_final_checkpoint(address, timeout, reader, resources)
+                _write_pending_names(
+                    reader, lambda: resources.enter_context(closing(_FinalClient(address))), timeout
+                )
         except ClusterError as error:
             message = str(error)
         yield message
 
 
-def _write_final_checkpoint(address: str, timeout: float, reader: CommitReader, resources: ExitStack) -> None:
+def _write_pending_names(
+    reader: CommitReader, attach_client: Callable[[], _StandbyClient], timeout: float, state: str = ""
+) -> None:
+    """Raise only ClusterError."""
+
     def write_names(is_cancelled: threading.Event) -> None:
-        status = get_status(read_connection_file(Path(address)), timeout)
+        status = get_status(reader.connection, timeout)
         if not status.members:  # No driver can attach, and no publish can be acknowledged.
-            reader.write_changes(is_cancelled)
+            reader.write_changes(is_cancelled, state)
         elif status.driver is not None or reader.open_series() is not None or reader.names.digests:
-            resources.enter_context(closing(_FinalClient(address))).write_pending_names()
+            attach_client().write_pending_names(state)
 
     try:
         BackgroundWrite(write_names).wait_for_result(StoreProbe(reader.store, FINAL_STORE_TIMEOUT))
@@ -231,6 +248,7 @@ def _write_final_checkpoint(address: str, timeout: float, reader: CommitReader, 
 
 def run_standby(parent_pid: int, address: str) -> str | None:
     """Write the final checkpoint on CLOSING_SIGNAL, which is blocked, or when the parent has died."""
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)  # A service manager signals the parent too.
     standby, step_time = Standby(address), -inf
     while os.getppid() == parent_pid and signal.sigtimedwait([CLOSING_SIGNAL], POLL_SECONDS) is None:
         if time.monotonic() >= step_time + STATUS_INTERVAL:
@@ -243,18 +261,21 @@ def run_standby(parent_pid: int, address: str) -> str | None:
 
 
 def write_for_exited_client(address: str, state: str) -> str | None:
+    reader = CommitReader(address)
     try:
-        client = _StandbyClient(address)
-    except (ClusterError, OSError) as error:
-        with suppress(ClusterError, OSError):
-            if get_status(read_connection_file(Path(address)), STATUS_TIMEOUT).driver is not None:
+        with ExitStack() as resources:
+            _write_pending_names(
+                reader,
+                lambda: resources.enter_context(closing(_StandbyClient(address))),
+                ELECTION_TIMEOUT,
+                state,
+            )
+    except ClusterError as error:
+        with suppress(ClusterError):
+            driver = get_status(reader.connection, STATUS_TIMEOUT).driver
+            if driver is not None and not driver.startswith(STANDBY_DRIVER_PREFIX):
                 return None  # The next client has taken over the names.
         return f"the published names were not written: {error}"
-    with closing(client):
-        try:
-            client.write_pending_names(state)
-        except ClusterError as error:
-            return str(error)
     return None
 
 

@@ -5,10 +5,9 @@ import os
 import socket
 import threading
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import CancelledError, wait
 from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
-from dataclasses import dataclass, field
 from functools import partial
 from math import inf
 from typing import Any
@@ -18,10 +17,7 @@ from reorder.deploy.batch.deadline import find_cancellation_deadline, find_write
 from reorder.deploy.checkpointing import final_writers
 from reorder.deploy.slurm import have_coordinators_exited
 from reorder.driver.call_site import registered_setups
-from reorder.driver.channel import Channel
-from reorder.driver.core.requests import SyncLevel, SyncRequest
-from reorder.driver.frontend.error_delivery import ErrorDelivery
-from reorder.driver.frontend.faults import FaultHistory, label_registers
+from reorder.driver.frontend.faults import label_registers
 from reorder.driver.frontend.session import Session
 from reorder.errors import ClusterError, NodeLostError
 from reorder.files.checkpoints import cluster_records
@@ -33,6 +29,7 @@ from reorder.files.checkpoints.threads import BackgroundWrite, StoreProbe
 from reorder.files.checkpoints.writing import TaskWrite, write_arrays
 from reorder.files.object_store.block_store import open_block_store
 from reorder.transport.credentials import ConnectionInfo
+from reorder.xarray.checkpoint_pause import ProgramPause
 from reorder.xarray.checkpoint_resumption import (
     list_published_names,
     open_series,
@@ -69,33 +66,6 @@ DURABLE_DIRECTORY = "durable"
 _logger = logging.getLogger("reorder.checkpoint")
 
 
-class _TasksUnavailableError(Exception):
-    """A launch or an error of the program is pending, so the write has to do without tasks."""
-
-
-@dataclass
-class _TaskProgress:
-    is_delayed: threading.Event = field(default_factory=threading.Event)
-    """The program's launches have kept the tasks waiting."""
-    start_time: float | None = None
-    """When they stopped waiting, on the monotonic clock."""
-    locked_seconds: float = 0.0
-
-
-class _LaunchCanceller:
-    """A WaitObserver for the launch of a write. Under the session's lock, no other launch is unfinished."""
-
-    def __init__(self, channel: Channel, is_cancelled: threading.Event) -> None:
-        self._channel, self._is_cancelled = channel, is_cancelled
-
-    def update(self, waited_seconds: float) -> None:
-        if self._is_cancelled.is_set():
-            self._channel.cancel_launches(ClusterError("the checkpoint was cancelled"))
-
-    def finish(self) -> None:
-        pass
-
-
 class Checkpointer:
     """A thread writes between the program's calls. So does publish, because a long launch may follow."""
 
@@ -119,6 +89,8 @@ class Checkpointer:
         self._raised_digests: set[str] = set()
         self._write_lock = threading.RLock()
         """Never acquired under the session's lock."""
+        self._is_ending = False
+        """A thread waits for the last write, so the one in progress may interrupt the program too."""
         self._is_closed = threading.Event()
         final_writers[self._certificate] = self._write_for_cluster
         if not is_final:
@@ -216,19 +188,20 @@ class Checkpointer:
                 f"name={name!r} is in no checkpoint, because the cluster or the client is closing"
             )
         cut_number = (names := self._fetch_names()).cut_number
-        is_last = self._is_deadline_near(names)
-        if is_last or self._list_overdue_names(names):
-            with self._write_lock:
-                if series.list_changed_names(self._fetch_names()):
-                    self.write_changes()
-        else:
-            self._write_due_changes()
-        overdue_names = self._list_overdue_names(names := self._fetch_names())
-        if name in series.list_changed_names(names) and (is_last or self._is_deadline_near(names)):
-            if not is_last:  # The jobs have ended since.
+        if not self._is_deadline_near(names):
+            if self._list_overdue_names(names):
                 self.write_changes()
-            if not series.has_saved(name, cut_number, self._fetch_names()):
-                overdue_names.add(name)
+            else:
+                self._write_due_changes()
+
+        def is_saved() -> bool:
+            return series.has_saved(name, cut_number, self._fetch_names())
+
+        if is_required := not is_saved() and self._is_deadline_near(self._fetch_names()):
+            self._repeat_write(is_saved)
+        overdue_names = self._list_overdue_names(names := self._fetch_names())
+        if is_required and not is_saved():
+            overdue_names.add(name)
         if overdue_names:
             self._raised_digests.update(names.digests.get(item, "") for item in overdue_names)
             raise self._make_error(
@@ -263,7 +236,7 @@ class Checkpointer:
     def write_live_arrays(self) -> None:
         """Stand in for a durable sync, and raise if that fails. The caller has synced."""
         session, settings = self._session, self._settings
-        self.write_pending_names(is_final=False)
+        self._write_all_names()
         store = open_block_store(f"{settings.url.rstrip('/')}/{DURABLE_DIRECTORY}", settings.options or None)
         has_checkpoint = bool(read_catalog(store).checkpoint_numbers)
         with session.get_lock():
@@ -278,27 +251,42 @@ class Checkpointer:
         cluster_records.mark_automatic(store, manifest.number, self.series.cluster_id)
         cluster_records.prune_automatic(store)
 
-    def write_pending_names(self, is_final: bool = True, checks_store: bool = False) -> None:
+    def write_pending_names(self, checks_store: bool = False) -> None:
         """The one routine of every orderly end: write each name that can be written, and raise for the rest.
 
         With checks_store, also find out whether the store still has the unchanged names.
         """
+        self._is_ending = True
+        self._write_all_names(checks_store)
+
+    def _write_all_names(self, checks_store: bool = False) -> None:
+        def is_saved() -> bool:
+            return not self.series.list_changed_names(self._fetch_names())
+
+        if checks_store and is_saved():
+            with suppress(OSError):  # A store that cannot be read now may still have them.
+                self._call_store(lambda: self.series.refresh_record(read_catalog(self.store)))
+        self._repeat_write(is_saved)
+        if self.series.unacknowledged_digests and not is_saved():
+            with suppress(OSError):  # The cluster's end then reports these names too.
+                self._call_store(self.series.save_record)
+        self._check_saved()
+
+    def _call_store(self, send_requests: Callable[[], object]) -> None:
+        BackgroundWrite(lambda _: send_requests()).wait_for_result(StoreProbe(self.store, STORE_TIMEOUT))
+
+    def _check_saved(self) -> None:
+        if unsaved_names := self.series.list_unsaved_names(names := self._fetch_names()):
+            raise self._make_error(names, unsaved_names)
+
+    def _repeat_write(self, is_saved: Callable[[], bool]) -> None:
+        """The names that have failed before come second, because each can take a timeout."""
         with self._write_lock:
             for index in range(FINAL_ATTEMPT_COUNT):
-                if not (self.series.list_changed_names(self._fetch_names()) or (checks_store and not index)):
+                if is_saved() or (index and isinstance(self._error, SupersededError | TimeoutError)):
                     return
                 time.sleep(FINAL_RETRY_SECONDS if index and self._error else 0)
-                # The names that have failed before come second, because each can take a timeout.
-                uses_tasks = index < FINAL_ATTEMPT_COUNT - 1
-                self.write_changes(is_final, uses_tasks, repeats_failures=index > 0)
-                if isinstance(self._error, SupersededError | TimeoutError):
-                    break
-            if self.series.unacknowledged_digests and self.series.list_changed_names(self._fetch_names()):
-                with suppress(OSError):  # The cluster's end then reports these names too.
-                    probe = StoreProbe(self.store, STORE_TIMEOUT)
-                    BackgroundWrite(lambda _: self.series.save_record()).wait_for_result(probe)
-            if unsaved_names := self.series.list_unsaved_names(names := self._fetch_names()):
-                raise self._make_error(names, unsaved_names)
+                self.write_changes(uses_tasks=index < FINAL_ATTEMPT_COUNT - 1, repeats_failures=index > 0)
 
     def stop_thread(self) -> None:
         """Cancel the write in progress. The process beside the cluster then writes what is pending."""
@@ -323,70 +311,55 @@ class Checkpointer:
         """This process is about to stop the cluster. Return False if its client is not the driver."""
         if os.getpid() != self._pid or not self._session.is_usable:
             return False
-        with self._write_lock:
-            self.write_pending_names(checks_store=True)
-            self.stop_thread()
-        # Another thread may have published in between.
-        if unsaved_names := self.series.list_unsaved_names(names := self._fetch_names()):
-            raise self._make_error(names, unsaved_names)
+        self.write_pending_names(checks_store=True)
+        self.stop_thread()
+        self._check_saved()  # Another thread may have published in between.
         return True
 
     # One write
 
-    def write_changes(
-        self, is_final: bool = False, uses_tasks: bool = True, repeats_failures: bool = False
-    ) -> None:
+    def write_changes(self, uses_tasks: bool = True, repeats_failures: bool = False) -> None:
         """Write once. A failure is recorded and logged."""
         with self._write_lock:
-            start_time, progress = time.monotonic(), _TaskProgress()
+            start_time = time.monotonic()
+            pause = ProgramPause(self._session, lambda: self._is_ending or self._is_cancellation_due())
             try:
-                self._supervise_writes(progress, is_final, uses_tasks, repeats_failures)
+                self._supervise_writes(pause if uses_tasks else None, repeats_failures)
             except Exception as error:
-                self._report_failure(error, start_time, progress.locked_seconds)
+                self._due_time = time.monotonic() + pause.active_seconds / MAX_TIME_FRACTION
+                self._report_failure(error, start_time)
                 return
             self._error, self._failure_time, self._retry_time = None, inf, -inf
-            names = self._fetch_names()
+            self._session.checkpoint_error, names = "", self._fetch_names()
             changed_names = self.series.list_changed_names(names)
             if failed_names := {name for name in changed_names if self.series.find_failure(names, name)}:
-                failures = [self.series.failures[name] for name in failed_names]
-                if any(item.needs_tasks for item in failures) and progress.start_time is None:
-                    self._retry_time = time.monotonic() + min(RETRY_SECONDS, 2 * POLL_SECONDS)
                 message = self.series.describe_unsaved_names(names, failed_names, None)
                 self._session.checkpoint_error = message
-                if not all(item.needs_tasks for item in failures):
+                if not self._needs_tasks():
                     self._warn_once(message)
-            else:
-                self._session.checkpoint_error = ""
+                elif not self._can_commit():
+                    self._retry_time = time.monotonic() + RETRY_SECONDS
 
-    def _supervise_writes(
-        self, progress: _TaskProgress, is_final: bool, uses_tasks: bool, repeats_failures: bool
-    ) -> None:
+    def _supervise_writes(self, pause: ProgramPause | None, repeats_failures: bool) -> None:
         """The client writes while the tasks have to wait or cannot run. They cancel it if they can begin."""
-        probe = StoreProbe(self.store, FINAL_STORE_TIMEOUT if is_final else STORE_TIMEOUT)
-        tasks = client = None
+        probe = StoreProbe(self.store, FINAL_STORE_TIMEOUT if self._is_ending else STORE_TIMEOUT)
+        tasks: BackgroundWrite[None] | None = None
+        client: BackgroundWrite[bool] | None = None
         with ExitStack() as cancellations:
-            if uses_tasks and self._can_commit():
-                tasks = BackgroundWrite(partial(self._write_with_tasks, progress, is_final, repeats_failures))
-                cancellations.callback(tasks.is_cancelled.set)
             while not self._is_closed.is_set():
-                if tasks is not None and tasks.has_finished.wait(POLL_SECONDS):
-                    try:
+                if tasks is None and pause is not None and self._can_commit():
+                    tasks = BackgroundWrite(partial(self._write_with_tasks, pause, repeats_failures))
+                    cancellations.callback(tasks.is_cancelled.set)
+                if tasks is not None:
+                    has_finished = tasks.has_finished.wait(POLL_SECONDS)
+                    if has_finished and (tasks.has_succeeded or self._can_commit()):
                         return tasks.get_result()
-                    except _TasksUnavailableError:
+                    if not self._can_commit():
+                        tasks.is_cancelled.set()
                         tasks = None
-                    except NodeLostError:
-                        if self._can_commit():
-                            raise
-                if tasks is not None and not self._can_commit():
-                    tasks.is_cancelled.set()
-                    tasks = None
-                if tasks is not None and progress.start_time is not None:
-                    if client is not None:
-                        client.is_cancelled.set()
-                        client = None
-                elif tasks is None or progress.is_delayed.is_set():
-                    if tasks is not None:
-                        self._cancel_near_deadline()
+                if tasks is None or (pause is not None and pause.is_delayed):
+                    if tasks is not None and pause is not None:
+                        self._cancel_near_deadline(pause)
                     if client is None:
                         client = BackgroundWrite(partial(self._write_from_client, repeats_failures))
                         cancellations.callback(client.is_cancelled.set)
@@ -394,6 +367,9 @@ class Checkpointer:
                         client.get_result() or tasks is None or not self._needs_tasks()
                     ):
                         return None
+                elif client is not None and pause is not None and (pause.is_active or pause.active_seconds):
+                    client.is_cancelled.set()
+                    client = None
                 probe.check_store()
         raise CancelledError
 
@@ -409,13 +385,13 @@ class Checkpointer:
         lead = self.series.estimate_lead(names, len(view.members))
         return time.time() >= find_cancellation_deadline(view, self._address) - lead
 
-    def _cancel_near_deadline(self) -> None:
+    def _cancel_near_deadline(self, pause: ProgramPause) -> None:
         if self._is_cancellation_due():
             message = (
                 f"cancelled because the wall time is near, and checkpoint={self.store.url!r} lacks published "
                 "values, which are now being written"
             )
-            self._session.channel.cancel_launches(ClusterError(message))
+            pause.cancel_program(ClusterError(message))
 
     def _write_from_client(self, repeats_failures: bool, is_cancelled: threading.Event) -> bool:
         """Return whether a checkpoint was written. It does not restart the interval, and prunes nothing."""
@@ -433,7 +409,7 @@ class Checkpointer:
         return written is not None
 
     def _write_with_tasks(
-        self, progress: _TaskProgress, is_final: bool, repeats_failures: bool, is_cancelled: threading.Event
+        self, pause: ProgramPause, repeats_failures: bool, is_cancelled: threading.Event
     ) -> None:
         session, series, names = self._session, self.series, self._fetch_names()
         is_last, start_time = self._is_deadline_near(names), time.monotonic()
@@ -442,18 +418,9 @@ class Checkpointer:
 
         @contextmanager
         def open_names() -> Iterator[CommittedNames]:
-            nonlocal start_time
-            wait_time = time.monotonic()
-            with self._pause_program(progress, is_final, is_cancelled):
-                start_time += (lock_time := time.monotonic()) - wait_time
-                progress.start_time = lock_time
-                try:
-                    with session.waiter.isolate_errors(FaultHistory(session)):
-                        session.waiter.observer = _LaunchCanceller(session.channel, is_cancelled)
-                        yield self._fetch_names()
-                    hold_updates.append(plan_hold_update(session))
-                finally:
-                    progress.locked_seconds += time.monotonic() - lock_time
+            with pause.pause_program(is_cancelled):
+                yield self._fetch_names()
+                hold_updates.append(plan_hold_update(session))
 
         method = WriteMethod(
             # A damaged resumed array does not prevent the checkpoint. Near the deadline, none is read.
@@ -470,6 +437,7 @@ class Checkpointer:
             update_holds()
         if written is None:
             return
+        start_time += pause.delayed_seconds
         seconds, view = time.monotonic() - start_time, session.channel.view
         series.record_duration(seconds, written.manifest.written_bytes, len(view.members) if view else 1)
         self._record_checkpoint(written)
@@ -477,54 +445,6 @@ class Checkpointer:
             self._prune_store()
         now = time.monotonic()
         self._due_time = now + max(self._settings.interval, (now - start_time) / MAX_TIME_FRACTION)
-
-    @contextmanager
-    def _pause_program(
-        self, progress: _TaskProgress, is_final: bool, is_cancelled: threading.Event
-    ) -> Iterator[None]:
-        """Hold the session's lock, once the program's launches have committed."""
-        while not self._session.lock.acquire(timeout=POLL_SECONDS):
-            progress.is_delayed.set()
-            if is_cancelled.is_set():
-                raise CancelledError
-        try:
-            if is_cancelled.is_set() or not self._commit_program(progress, is_final, is_cancelled):
-                raise _TasksUnavailableError
-            yield
-        finally:
-            self._session.lock.release()
-
-    def _commit_program(self, progress: _TaskProgress, is_final: bool, is_cancelled: threading.Event) -> bool:
-        """Return whether the program's launches have committed. Their errors are left to its own threads."""
-        session, channel = self._session, self._session.channel
-        # A sync point would store a result that may not fit, or keep the lock from the reads beside a block.
-        has_held_launches = session.forwarder.awaits_consumer or session.queue.has_pending_block
-        if has_held_launches and not (is_final or self._is_cancellation_due()):
-            return False
-        delivery, session.waiter.delivery = session.waiter.delivery, ErrorDelivery()
-        request = SyncRequest(SyncLevel.COMMITTED)
-        try:
-            session.enter_sync_point("checkpoint")
-            channel.add_request(request)
-            while not session.backend.wait_until(
-                lambda: request.is_done or channel.failure is not None or not session.is_usable, POLL_SECONDS
-            ):
-                progress.is_delayed.set()
-                if is_cancelled.is_set():
-                    return False
-            if channel.failure is not None:
-                if not (is_final or self._is_cancellation_due()):
-                    return False
-                session.commit()
-        except Exception as error:
-            if not session.faults.has_error(error):
-                raise
-            if not isinstance(error, ClusterError):  # ThreadRollbacks delivers those.
-                delivery.unraised_error = error.with_traceback(None)
-        finally:
-            channel.cancel_request(request)
-            session.waiter.delivery = delivery
-        return True
 
     def _record_checkpoint(self, written: WrittenCheckpoint) -> None:
         record_latest_checkpoint(self._session, self.store, describe_checkpoint(written.manifest))
@@ -540,7 +460,7 @@ class Checkpointer:
         except Exception as error:
             self._warn_once(f"Old checkpoints at {self.store.url} could not be pruned: {error!r}")
 
-    def _report_failure(self, error: Exception, start_time: float, locked_seconds: float = 0.0) -> None:
+    def _report_failure(self, error: Exception, start_time: float) -> None:
         self._error, self._failure_time = error.with_traceback(None), min(self._failure_time, start_time)
         if isinstance(error, SupersededError):
             self._retry_time = inf
@@ -548,7 +468,7 @@ class Checkpointer:
                 f"The published names were not written to checkpoint={self.store.url!r}, because {error}."
             )
         else:
-            self._retry_time = time.monotonic() + max(RETRY_SECONDS, locked_seconds / MAX_TIME_FRACTION)
+            self._retry_time = time.monotonic() + RETRY_SECONDS
             message = (
                 f"The checkpoint at {self.store.url} has failed, and will be tried again. "
                 f"{type(error).__name__}: {error}"

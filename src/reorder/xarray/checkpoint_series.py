@@ -311,6 +311,13 @@ class CheckpointSeries:
         for _ in range(MAX_ATTEMPTS):
             with method.create_write() as write, suppress(DiscardedArrayError), write.clean_up():
                 latest, record = self.refresh_record(write.catalog), self.record
+                if (
+                    latest is not None
+                    and latest.writer
+                    and not cluster_records.read_marker(self.store, latest.number)
+                ):
+                    # Its writer has died, and only a checkpoint with a marker is pruned.
+                    cluster_records.mark_automatic(self.store, latest.number, latest.writer)
                 base = self._read_base(write, record)
                 write.create_reserve()
                 with method.open_names() as names:

@@ -49,6 +49,10 @@ class BackgroundWrite(Generic[Result]):
         finally:
             self.has_finished.set()
 
+    @property
+    def has_succeeded(self) -> bool:
+        return self._outcome.done() and self._outcome.exception() is None
+
     def get_result(self) -> Result:
         return self._outcome.result()
 

@@ -18,6 +18,7 @@ def inject_fault(write_file, store, arguments, options):
     with suppress(FileNotFoundError), open(f"{store.url}.fault") as file:
         fault = file.read()
     while fault == "blocked" and "/objects/" in path and os.path.exists(f"{store.url}.fault"):
+        open(f"{store.url}.blocked", "w").close()
         time.sleep(SLOW_SECONDS)
     if fault == "slow":
         time.sleep(SLOW_SECONDS)
