@@ -8,5 +8,8 @@
 - **Failed attempts:** An object that only the first listing lacks still raises, and nothing changes. Its `LastModified` cannot
   show that it is old, because S3 dates an object by the beginning of its upload. Unlisted objects outside the new arrays cannot
   be named, and remain.
+- **On SeaweedFS 4.18:** After the deletion of 1,200 of 1,500 chunks, its listing showed 198 of the other 300. An immediate
+  overwrite with a template returned and left no old chunk in 2 of 2 runs. The old code raised `FileExistsError` in its one run
+  with such a listing.
 - **Cost:** One batched deletion per 1,000 absent chunks, and as many delete markers in a versioned bucket.
 - **Test:** `test_overwrite_removes_a_chunk_that_the_listing_omits`, `test_overwrite_succeeds_if_only_one_listing_omits_a_chunk`.

@@ -64,13 +64,13 @@ def test_requested_dtype_decides_the_rounding(tmp_path, dtype, expected):
     ids=["xarray", "rioxarray"],
 )
 def test_fraction_is_refused_in_an_inherited_dtype(tmp_path, open_raster, name, chunks):
-    make_raster(8).rio.write_nodata(0).rio.to_raster(tmp_path / "a.tif")
+    make_raster(12).rio.write_nodata(0).rio.to_raster(tmp_path / "a.tif")
     raster = open_raster(tmp_path / "a.tif", chunks=chunks)
     write = raster.rio.to_raster if name == "b.tif" else partial(raster.to_zarr, mode="w")
     raster /= 4
     write(tmp_path / name)
     raster /= 4
-    with pytest.raises(ValueError, match=r"0\.5, which cannot be stored"):
+    with pytest.raises(ValueError, match=r"0\.75, which cannot be stored"):
         write(tmp_path / name)
 
 

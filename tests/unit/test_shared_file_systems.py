@@ -226,14 +226,14 @@ def replace_files_until_crash(paths):
 
 
 def test_locks_of_one_update_share_a_timeout(tmp_path, monkeypatch):
-    write_files(tmp_path, dict.fromkeys("abc", "old"))
-    paths = [str(tmp_path / name) for name in "abc"]
+    write_files(tmp_path, dict.fromkeys("abcd", "old"))
+    paths = [str(tmp_path / name) for name in "abcd"]
     assert run_in_fork(replace_files_until_crash, paths) == 1
     monkeypatch.setattr(publication, "has_owner_ended", lambda name: False)
     monkeypatch.setattr(publication, "time", clock := SimulatedClock())
     wait_for_publications(*paths[::-1])
-    assert clock.seconds == LOCK_IDLE_TIMEOUT
-    assert read_files(tmp_path) == dict.fromkeys("abc", "new")
+    assert clock.seconds // LOCK_IDLE_TIMEOUT == 2  # For the first lock that is found, and for the leader.
+    assert read_files(tmp_path) == dict.fromkeys("abcd", "new")
 
 
 def test_writer_returns_if_a_reader_has_completed_its_plan(target, monkeypatch):

@@ -100,11 +100,11 @@ def test_fault_at_each_request(create_target, expire_uploads, monkeypatch, kind,
     assert len(states) > 8 and ("old" in states or fault == "lost_reply") and "new" in states
 
 
-def interrupt_append(target, monkeypatch, key):
-    """Leave a committed plan that has stopped before the request that publishes key."""
+def interrupt_append(target, monkeypatch, key_prefixes):
+    """Leave a committed plan that has stopped before it has published any key with one of key_prefixes."""
     with monkeypatch.context() as patch:
-        path = f"{target['store'].removeprefix('s3://bucket/')}/{key}"
-        counter = inject_faults(patch, "kill", lambda method, request: request.get("Key") == path)
+        paths = tuple(f"{target['store'].removeprefix('s3://bucket/')}/{item}" for item in key_prefixes)
+        counter = inject_faults(patch, "kill", lambda _, request: request.get("Key", "").startswith(paths))
         counter.set_fault_index(0)
         values, options = WRITES["append"]
         assert run_in_thread(counter, lambda: write_values(target, values, **options)) == (
@@ -117,7 +117,7 @@ def test_expired_plan_of_an_earlier_release_leaves_the_old_store(
     create_target, expire_uploads, options, monkeypatch
 ):
     """Its uploads replace objects, and follow the invalidation of the metadata."""
-    interrupt_append(target := create_target(0, True), monkeypatch, "rain/c/3")
+    interrupt_append(target := create_target(0, True), monkeypatch, ["rain/", "time/"])
     client = make_store_client(target["store"], options)
     lock = wait_for(publication.read_locks(client))[0]
     plan = wait_for(publication.read_plan(client, lock))
@@ -131,7 +131,7 @@ def test_expired_plan_of_an_earlier_release_leaves_the_old_store(
 
 
 def test_reader_changes_nothing_if_a_staged_object_is_gone(create_target, options, monkeypatch):
-    interrupt_append(target := create_target(0, True), monkeypatch, "time/zarr.json")
+    interrupt_append(target := create_target(0, True), monkeypatch, ["time/zarr.json"])
     file_system = s3fs.S3FileSystem(**options, use_listings_cache=False)
     file_system.rm(file_system.glob(f"{target['store']}/{staging.STAGING_ROOT}/*/staged/zarr.json"))
     objects = read_objects(target["store"], options)

@@ -112,15 +112,9 @@ def wait_for_lock(lock_path: str, held_directory: str | None = None, follower_na
             status = read_status(directory)
             if (renewal := (directory, status.st_mtime_ns)) != last_renewal:
                 last_renewal, deadline = renewal, time.monotonic() + LOCK_IDLE_TIMEOUT
-            # The plan of another user would be applied with the permissions of this one.
-            is_permitted = status.st_uid == os.geteuid()
-            if (
-                has_owner_ended(directory)
-                or time.monotonic() >= deadline
-                # release_lock waits for the leader, so the locks of one update share a timeout.
-                or (is_permitted and _is_follower(directory) and os.access(lock_path, os.W_OK))
-            ):
-                if not is_permitted:
+            if has_owner_ended(directory) or time.monotonic() >= deadline:
+                # The plan of another user would be applied with the permissions of this one.
+                if status.st_uid != os.geteuid():
                     raise PermissionError(
                         f"an interrupted write of uid={status.st_uid} holds {lock_path}; that user must open "
                         "the store with reorder to complete it"
@@ -129,10 +123,6 @@ def wait_for_lock(lock_path: str, held_directory: str | None = None, follower_na
                 continue
         time.sleep(delay)
         delay = min(2 * delay, _MAX_POLL_SECONDS)
-
-
-def _is_follower(directory: str) -> bool:
-    return Path(directory, _LEADER_LINK_NAME).is_symlink()
 
 
 def publish_renames(directory: str, steps: list[Rename]) -> None:
@@ -210,18 +200,26 @@ def _sync_destinations(directory: str, plan: list[PlanStep]) -> None:
 def release_lock(directory: str) -> None:
     """Take over directory, which is in a lock, complete its plan if it has one, and free the lock."""
     lock_path, previous_name = os.path.split(directory)
-    if _is_follower(directory):
-        leader_path = os.path.join(directory, os.readlink(Path(directory, _LEADER_LINK_NAME)))
-        wait_for_lock(os.path.normpath(leader_path), follower_name=previous_name)
+    if (link := Path(directory, _LEADER_LINK_NAME)).is_symlink():
+        revalidate_directories([os.path.dirname(leader_path := _resolve_link(link))])
+        wait_for_lock(leader_path, follower_name=previous_name)
     owner_name = make_owner_name()
     renames.rename_path(directory, directory := os.path.join(lock_path, owner_name))
-    if _PLAN_NAME in os.listdir(directory):
+    if _PLAN_NAME in (names := os.listdir(directory)):
         _complete_plan(directory)
+    followers = [_resolve_link(Path(directory, name)) for name in names if is_owner_name(name)]
     # Removing the old files can take long, so it happens outside the lock.
     renames.rename_path(directory, discarded_path := lock_path.removesuffix(LOCK_SUFFIX) + owner_name)
     with suppress(OSError):
         os.rmdir(lock_path)
+    for follower in followers:  # Each would otherwise have a timeout of its own.
+        with suppress(OSError):
+            release_lock(follower)
     remove_tree(discarded_path)
+
+
+def _resolve_link(link: Path) -> str:
+    return os.path.normpath(link.parent / link.readlink())
 
 
 def _complete_plan(directory: str) -> None:

@@ -82,7 +82,8 @@ class RecordedFiles:
                 try:
                     read(PosixFile(file.fileno()))
                 finally:
-                    if _get_version(os.fstat(file.fileno())) != version:
+                    # Another host may have other inode numbers. The writer compares those when it publishes.
+                    if _get_version(os.fstat(file.fileno()))[1:] != version[1:]:
                         raise make_change_error(path, exists=True)
 
     def allow_changes(self, names: Collection[str]) -> Self:
