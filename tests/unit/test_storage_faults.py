@@ -6,6 +6,7 @@ import random
 import shutil
 import tempfile
 import threading
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
@@ -13,9 +14,12 @@ import pytest
 from reorder.node.machine import SHORTAGE_TIMEOUT, NodeMachine
 from reorder.protocol.cluster import Catalog, Member, Shard, View
 from reorder.protocol.messages import Replicate, Report
+from reorder.storage import segment
 from reorder.storage.interface import CorruptSegmentError, StorageFullError
 from reorder.storage.mapper import LocationMapper
 from reorder.storage.segment import write_segment
+from reorder.storage.store import BlockStore
+from tests.unit import storage_harness
 from tests.unit.scripted_node import make_version
 from tests.unit.storage_harness import KIB, MIB, StoreHarness, corrupt_file, make_bytes
 
@@ -158,6 +162,52 @@ def test_failed_file_system_is_reported_and_memory_stays_usable(tmp_path, monkey
         monkeypatch.undo()
         harness.advance_time(6)
         harness.wait_until(lambda: harness.store.get_disk_error() is None)
+
+
+@pytest.mark.parametrize("moment", ["read", "start", "durable write", "unmount"])
+def test_segment_outlasts_read_errors_and_returns(tmp_path, monkeypatch, moment):
+    def check_directory():
+        directory.stat()
+
+    directory, io_error = tmp_path / "blocks", Mock(side_effect=OSError(errno.EIO, "Input/output error"))
+    monkeypatch.setattr(storage_harness, "BlockStore", partial(BlockStore, check_directory=check_directory))
+    with StoreHarness(directory) as harness:
+        harness.put(KEY, BLOCK_BYTES)
+        assert harness.persist([KEY]) is None
+        harness.restart()
+        path = harness.get_location(KEY).path
+        with monkeypatch.context() as outage:
+            if moment == "unmount":
+                directory.rename(tmp_path / "absent")
+            else:
+                outage.setattr(segment, "open", io_error, raising=False)
+            if moment == "start":
+                harness.restart()
+            elif moment == "durable write":
+                assert harness.persist([KEY]) is not None
+            else:
+                assert harness.read(KEY) is None
+                harness.store.discard_segment(path)
+            for _ in range(3):
+                harness.advance_time(60)
+                harness.call(harness.store._cleaner.submit, lambda: None)
+            assert KEY not in harness.store
+        if moment == "unmount":
+            (tmp_path / "absent").rename(directory)
+        harness.store.set_loss_handler(handler := Mock())
+        harness.wait_until(lambda: harness.advance_time(1) or KEY in harness.store)
+        assert harness.read(KEY) == make_bytes(KEY, BLOCK_BYTES) and handler.called
+
+
+def test_unreadable_segment_is_deleted_with_its_version(tmp_path, monkeypatch):
+    with StoreHarness(tmp_path) as harness:
+        harness.put(KEY, BLOCK_BYTES)
+        assert harness.persist([KEY]) is None
+        monkeypatch.setattr(segment, "open", Mock(side_effect=OSError(errno.EIO, "")), raising=False)
+        harness.restart()
+        assert harness.list_files()
+        harness.store.discard_version(KEY[0])
+        harness.wait_until(lambda: not harness.list_files())
 
 
 def test_missing_directory_is_a_failed_disk(tmp_path):

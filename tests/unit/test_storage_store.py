@@ -325,7 +325,11 @@ def test_damaged_segment_is_never_returned(node, fault):
     node.store.discard_segment(path)
     assert node.store.get_keys() == []
     assert node.get_metric("disk_used_bytes") == 0
-    node.wait_until(lambda: not node.list_files())
+    if fault == "delete":  # The link of the alias is intact, so it returns.
+        node.wait_until(lambda: node.advance_time(1) or node.store.get_keys())
+        assert node.read(*node.store.get_keys()) == make_bytes((1, 0), 2 * MIB)
+    else:
+        node.wait_until(lambda: not node.list_files())
 
 
 def test_unreadable_segment_is_forgotten_but_not_deleted(node, monkeypatch):

@@ -357,7 +357,9 @@ class NodeMachine:
         context = EpochContext(
             view, index, self._network, self._bulk, self._store, report_suspect, self.health
         )
-        self._store.set_loss_handler(partial(context.request_epoch, "the only copy of a block is corrupt"))
+        self._store.set_loss_handler(
+            partial(context.request_epoch, "a segment has become unusable or readable")
+        )
         transfers = TransferEngine(context, self._restored_keys, self._partial_copies)
         self._epoch = _EpochState(context, transfers)
         self._scheduler.begin_epoch(context, transfers.resolver)

@@ -47,7 +47,7 @@ class Store(Protocol):
     """Every method is called, and every callback runs, on the node's event-loop thread."""
 
     def set_loss_handler(self, handler: Callable[[], None]) -> None:
-        """Call handler whenever keys disappear because their only copy was a corrupt or missing segment."""
+        """Call handler whenever keys disappear with an unusable segment, or return with a readable one."""
 
     def allocate(self, nbytes: int, spare_bytes: int = 0) -> Buffer:
         """Return an unnamed, 64-byte aligned buffer with one pin, or raise StorageFullError. Never waits.

@@ -79,6 +79,7 @@ class Persistence:
         self._credit_bytes = 0.0
         self.monitor = DiskMonitor(directory, table.overflow.descriptor, writer, check_directory)
         self.on_loss: Callable[[], None] = lambda: None
+        self.on_suspect_files: Callable[[list[str]], None] = lambda paths: None
 
     def enqueue(self, block: Block) -> None:
         """Record that a key of block has no file."""
@@ -142,6 +143,12 @@ class Persistence:
         if table.get_free_disk_bytes() < nbytes:
             self._discard_cached_blocks()
         return table.get_free_disk_bytes() >= nbytes
+
+    def handle_failed_read(self, block: Block) -> None:
+        """Like handle_corruption, but keep the files: they may be intact."""
+        if block.segment is not None:
+            self.on_suspect_files(self._table.detach_files(block.segment))
+        self.handle_corruption(block)
 
     def handle_corruption(self, block: Block) -> None:
         """Drop the segment of block, and its names too if it has no other copy."""
@@ -344,7 +351,9 @@ class Persistence:
         must_rewrite = (
             job.has_sync_failed and block.arena is not None and not (segment and segment.durable_keys)
         )
-        if segment is None or must_rewrite or is_corrupt:
+        if is_corrupt and not must_rewrite:
+            self.handle_failed_read(block)
+        elif segment is None or must_rewrite:
             self.handle_corruption(block)
         else:
             if job.has_sync_failed and not segment.durable_keys:

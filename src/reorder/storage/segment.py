@@ -93,7 +93,7 @@ def write_segment(path: str, data: memoryview, is_cancelled: Callable[[], bool])
 
 @contextmanager
 def detect_data_loss(path: str) -> Iterator[None]:
-    """Raise CorruptSegmentError for an OSError that means lost data. Others, such as EMFILE, propagate."""
+    """Raise CorruptSegmentError for an OSError that makes data unavailable. EMFILE and others propagate."""
     try:
         yield
     except OSError as error:
@@ -164,48 +164,79 @@ def find_conflicting_segments(paths: Iterable[Path]) -> list[Path]:
     for path in paths:
         paths_by_key[path.name.rpartition("_")[0]].append(path)
     for group in paths_by_key.values():
-        locations = map(_read_location, map(str, group))
-        if len(group) > 1 and len({item.token for item in locations if isinstance(item, Location)}) > 1:
+        checksums = set()
+        for path in group if len(group) > 1 else ():
+            with suppress(OSError):
+                if isinstance(location := _read_location(str(path)), Location):
+                    checksums.add(location.token)
+        if len(checksums) > 1:
             return sorted(group)
     return []
 
 
-def scan_segments(directory: Path) -> list[SegmentFile]:
-    """List the segments of directory, newest first, and delete the torn and the temporary ones.
+def scan_segments(directory: Path) -> tuple[list[SegmentFile], list[str]]:
+    """Return the segments of directory, newest first, and the paths of those that cannot be read at present.
 
-    A file of an unknown format version is corrupt or from a later release, so it is neither used nor deleted.
+    The torn and the temporary ones are deleted. A file of an unknown format version is corrupt or from a
+    later release, so it is neither used nor deleted.
     """
-    segments = []
-    invalid_paths = []
+    segments, unreadable_paths, invalid_paths = [], [], []
     for path in directory.iterdir():
         match = _FILE_NAME.fullmatch(path.name)
         if match is None:
             continue
-        location = None if match[3] else _read_location(str(path))
-        if location is None:
-            invalid_paths.append(path)
-        elif isinstance(location, int):
-            logger.warning(
-                "Ignoring %s: it has format version %d, expected at most %d", path, location, FORMAT_VERSION
-            )
-        else:
-            status = path.stat()
-            key = (VersionId(int(match[1])), int(match[2]))
-            inode = (status.st_dev, status.st_ino, location.token)
-            segments.append((status.st_mtime_ns, SegmentFile(key, inode, location)))
+        try:
+            location = None if match[3] else _read_location(str(path))
+            if location is None:
+                invalid_paths.append(path)
+            elif isinstance(location, int):
+                logger.warning(
+                    "Ignoring %s: it has format version %d, expected at most %d",
+                    path,
+                    location,
+                    FORMAT_VERSION,
+                )
+            else:
+                segments.append((path.stat().st_mtime_ns, _describe_segment(location)))
+        except OSError as error:
+            if error.errno not in _DATA_LOSS_ERRORS:
+                raise
+            unreadable_paths.append(str(path))
     for path in invalid_paths:
         path.unlink()
-    return [segment for _, segment in sorted(segments, key=lambda item: -item[0])]
+    return [segment for _, segment in sorted(segments, key=lambda item: -item[0])], unreadable_paths
+
+
+def parse_segment_key(path: str) -> BlockKey:
+    version_id, block, _ = os.path.basename(path).split("_")
+    return VersionId(int(version_id)), int(block)
+
+
+def verify_segment(path: str) -> SegmentFile | None:
+    """Return None if the bytes of path are wrong. Raise OSError if they cannot be read."""
+    if not isinstance(location := _read_location(path), Location):
+        return None
+    try:
+        map_segment(location)
+    except CorruptSegmentError as error:
+        if isinstance(error.__cause__, OSError):
+            raise error.__cause__ from None
+        return None
+    return _describe_segment(location)
+
+
+def _describe_segment(location: Location) -> SegmentFile:
+    status = os.stat(location.path)
+    return SegmentFile(
+        parse_segment_key(location.path), (status.st_dev, status.st_ino, location.token), location
+    )
 
 
 def _read_location(path: str) -> Location | int | None:
     """Return None for a torn file, and the format version if that is unknown."""
-    try:
-        with detect_data_loss(path), open(path, "rb", buffering=0) as file:
-            header = file.read(HEADER_BYTES).ljust(HEADER_BYTES, b"\0")
-            file_bytes = os.fstat(file.fileno()).st_size
-    except CorruptSegmentError:
-        return None
+    with open(path, "rb", buffering=0) as file:
+        header = file.read(HEADER_BYTES).ljust(HEADER_BYTES, b"\0")
+        file_bytes = os.fstat(file.fileno()).st_size
     magic, version, nbytes, checksum = _HEADER.unpack(header)
     if magic != MAGIC or version == 0:
         return None

@@ -21,6 +21,7 @@ from reorder.storage.persistence import Persistence
 from reorder.storage.relinking import relink_segments
 from reorder.storage.segment import SegmentFile, get_segment_disk_bytes, map_segment, scan_segments
 from reorder.storage.space_monitor import SpaceMonitor
+from reorder.storage.suspects import SuspectSegments
 from reorder.storage.table import BlockTable
 from reorder.storage.workers import Result, Scheduler, WorkerPool
 
@@ -45,9 +46,8 @@ class BlockStore:
             raise ValueError(f"memory_bytes={memory_bytes} and disk_bytes={disk_bytes} must not be negative")
         self._directory = directory.resolve()
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        segment_files = [
-            item for item in scan_segments(self._directory) if Path(item.location.path) not in ignored_paths
-        ]
+        segment_files, unreadable_paths = scan_segments(self._directory)
+        segment_files = [item for item in segment_files if Path(item.location.path) not in ignored_paths]
         segment_files = relink_segments(segment_files, disk_bytes + memory_bytes)
         self._readers = WorkerPool("read", READER_THREAD_COUNT, call_soon_threadsafe)
         copiers = WorkerPool("copy", COPIER_THREAD_COUNT, call_soon_threadsafe)
@@ -73,7 +73,14 @@ class BlockStore:
         self._copier = Copier(copiers)
         self._first_tick_time: float | None = None
         self._reserved_bytes = 0
+        self._suspects = SuspectSegments(self._table, cleaner, check_directory, self._return_segments)
+        self._persistence.on_suspect_files = self._suspects.add_paths
+        self._suspects.add_paths(path for path in unreadable_paths if Path(path) not in ignored_paths)
         self._restore_segments(segment_files)
+        if (
+            self._table.get_free_disk_bytes() < 0
+        ):  # The blocks that the last stop saved do not return to memory.
+            self._table.disk_bytes += self._memory.capacity
 
     def set_loss_handler(self, handler: Callable[[], None]) -> None:
         self._persistence.on_loss = handler
@@ -158,6 +165,7 @@ class BlockStore:
             self._table.update_block(block)
 
     def discard_version(self, version_id: VersionId) -> None:
+        self._suspects.discard_version(version_id)
         for index in list(self._table.versions.get(version_id, ())):
             self.discard((version_id, index))
 
@@ -235,8 +243,7 @@ class BlockStore:
             self._overflow_checksums.verify_blocks()
         block = self._table.blocks_by_path.get(path)
         if block is not None and block.segment is not None:
-            self._table.detach_suspect_files(block.segment, path)
-            self._persistence.handle_corruption(block)
+            self._persistence.handle_failed_read(block)
 
     def persist(self, keys: Iterable[BlockKey], callback: Callable[[str | None], None]) -> None:
         self._persistence.persist(keys, callback)
@@ -269,6 +276,7 @@ class BlockStore:
         if self._first_tick_time is None:
             self._first_tick_time = now
         self._persistence.handle_tick(now - self._first_tick_time)
+        self._suspects.handle_tick(now - self._first_tick_time)
         self._space.handle_tick(now - self._first_tick_time)
         self._memory.trim(now - self._first_tick_time)
 
@@ -331,8 +339,10 @@ class BlockStore:
             block, segment = restored[inode]
             table.add_key(key, block)
             table.add_link(block, segment, key, location.path)
-        if table.get_free_disk_bytes() < 0:  # The blocks that the last stop saved do not return to memory.
-            table.disk_bytes += self._memory.capacity
+
+    def _return_segments(self, segment_files: list[SegmentFile]) -> None:
+        self._restore_segments(segment_files)
+        self._persistence.on_loss()
 
     def _trim_arena(self, unbacked_bytes: int) -> int:
         """Release free pages, then those of evictable blocks. Return the bytes that are still missing."""

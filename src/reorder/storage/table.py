@@ -14,9 +14,8 @@ from reorder.protocol.version import BlockKey
 from reorder.storage.arena import MemoryArena, OverflowArena
 from reorder.storage.block import Block, Segment
 from reorder.storage.eviction import EvictionQueue
-from reorder.storage.interface import CorruptSegmentError
 from reorder.storage.mapping import PAGE_BYTES
-from reorder.storage.segment import get_segment_disk_bytes, map_segment
+from reorder.storage.segment import get_segment_disk_bytes
 from reorder.storage.workers import WorkerPool
 
 
@@ -126,16 +125,12 @@ class BlockTable:
             if block.arena is None:
                 self.evicted_bytes -= block.nbytes
 
-    def detach_suspect_files(self, segment: Segment, reported_path: str) -> None:
-        """Forget the files of segment, and delete them only if reported_path proves missing or corrupt.
-
-        A file that is intact, or merely unreadable for now, may be the last copy. A restart finds it again.
-        """
+    def detach_files(self, segment: Segment) -> list[str]:
+        """Forget the files of segment without deleting them, and return their paths."""
         paths, segment.paths = list(segment.paths.values()), {}
         for path in paths:
             self.blocks_by_path.pop(path, None)
-        location = replace(segment.location, path=reported_path)
-        self._cleaner.submit(partial(_unlink_if_corrupt, location, paths), lambda _: None)
+        return paths
 
     def delete_file(self, path: str) -> None:
         self.blocks_by_path.pop(path, None)
@@ -179,11 +174,3 @@ def _unlink_paths(paths: list[str]) -> None:
         with suppress(OSError):
             check_ownership()
             os.unlink(path)
-
-
-def _unlink_if_corrupt(location: Location, paths: list[str]) -> None:
-    try:
-        with suppress(OSError):
-            map_segment(location)
-    except CorruptSegmentError:
-        _unlink_paths(paths)
