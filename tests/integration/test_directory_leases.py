@@ -132,6 +132,25 @@ def test_holder_of_a_lock_outlives_the_deletion_of_its_files(tmp_path):
         launcher.check_lease()
 
 
+def test_lease_without_a_lock_outlasts_the_absence_of_its_directory(tmp_path):
+    (directory := tmp_path / "data").mkdir()
+    (lease := leases.DirectoryLease()).acquire(directory)
+    directory.rename(tmp_path / "absent")
+    assert lease.is_held() and lease.renew()
+    (tmp_path / "absent").rename(directory)
+    assert lease.is_held()
+    next(directory.glob(leases.LEASE_PATTERN)).unlink()
+    assert not lease.is_held()
+
+
+def test_start_after_the_deletion_of_the_lock_file_leaves_the_owner_running(tmp_path):
+    with Launcher(tmp_path) as launcher:
+        (tmp_path / "process.lock").unlink()
+        with pytest.raises(ro.ClusterError, match="is in use"):
+            Launcher(tmp_path)
+        launcher.check_lease()
+
+
 def raise_quota_error(*arguments, **options):
     raise OSError(errno.EDQUOT, os.strerror(errno.EDQUOT))
 

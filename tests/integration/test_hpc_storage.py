@@ -103,15 +103,22 @@ def test_lock_that_is_local_to_each_host_does_not_share_a_directory(tmp_path):
     ("record", "age"),
     [
         ("", 0),
-        (leases.make_owner_record(), 0),
+        (leases.make_owner_record().rstrip() + "0\n", 0),
         (f"process 7 on {socket.gethostname()}\nearlier-boot 7 100\n", -1000),
     ],
-    ids=["power cut", "copy or reused pid", "reboot and clock step"],
+    ids=["power cut", "reused pid", "reboot and clock step"],
 )
 def test_holder_of_the_lock_does_not_wait_for_a_stale_lease(tmp_path, monkeypatch, record, age):
     (path := tmp_path / "process-locked-1.lease").write_text(record)
     os.utime(path, (time.time() - age,) * 2)
     monkeypatch.setattr(leases, "_wait_for_expiry", lambda *arguments: pytest.fail("waited"))
+    leases.DirectoryLease().acquire(tmp_path, has_lock=True)
+    assert [item.read_text() for item in tmp_path.iterdir()] == [leases.make_owner_record()]
+
+
+def test_holder_of_the_lock_takes_the_copy_of_the_lease_of_a_running_process(tmp_path, monkeypatch):
+    (tmp_path / "process-locked-1.lease").write_text(leases.make_owner_record())
+    monkeypatch.setattr(leases, "LOCK_HOLDER_LEASE_SECONDS", 0.5)
     leases.DirectoryLease().acquire(tmp_path, has_lock=True)
     assert [item.read_text() for item in tmp_path.iterdir()] == [leases.make_owner_record()]
 

@@ -133,13 +133,13 @@ class DirectoryLease:
         """error is of an access to the lease. The holder of a lock outlives the deletion of its files."""
         if error.errno not in REMOVAL_ERRORS:
             return False
-        if not self._has_lock:
-            return True
         try:
             self._check_directory()
             times = read_lock_times(directory)
+            if not self._has_lock:
+                return self._path not in list(directory.iterdir())  # The directory may just have returned.
         except OSError:
-            return False  # The servers write nothing to a directory that has replaced theirs.
+            return False  # The servers write nothing to a directory that is absent or has replaced theirs.
         is_locked_again = times is not None and (self._lock_times is None or times[0] != self._lock_times[0])
         return is_locked_again or any(path != self._path for path in directory.glob(LEASE_PATTERN))
 
@@ -166,20 +166,25 @@ def _revoke_lease(path: Path, has_same_lock: bool) -> None:
         _wait_for_expiry(path, LEASE_SECONDS)
     elif is_remote:
         _wait_for_expiry(path, LOCK_HOLDER_LEASE_SECONDS)
+    elif read_boot_id() in record and _is_owner_running(record) is not False:
+        # The lock may be that of a new file or of another mount. Only a renewal tells that from a copy.
+        _wait_for_expiry(path, LOCK_HOLDER_LEASE_SECONDS, lambda record: None)
     if (is_remote or not has_same_lock) and _is_owner_running(record) is None:
         request_fencing(path.parent)
     path.unlink()
 
 
-def _wait_for_expiry(path: Path, timeout: float) -> None:
+def _wait_for_expiry(
+    path: Path, timeout: float, check_owner: Callable[[str], bool | None] | None = None
+) -> None:
     """Watch for a renewal instead of comparing the clocks of two hosts."""
-    deadline = time.monotonic() + timeout
+    deadline, check_owner = time.monotonic() + timeout, check_owner or _is_owner_running
     record, initial_time = _read_lease(path)
-    is_running = _is_owner_running(record)
+    is_running = check_owner(record)
     while is_running is None and time.monotonic() < deadline:
         time.sleep(RENEWAL_SECONDS / 4)
         record, renewal_time = _read_lease(path)
-        is_running = renewal_time != initial_time or _is_owner_running(record)
+        is_running = renewal_time != initial_time or check_owner(record)
     if is_running:
         owner = record.partition("\n")[0] or "another process"
         raise ClusterError(f"data_directory={path.parent} is in use by {owner}")
