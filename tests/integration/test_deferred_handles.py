@@ -1,5 +1,6 @@
 """The handle of `deferred(wait=False)`, and the reads that bypass its launches."""
 
+import asyncio
 import gc
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -307,3 +308,68 @@ def test_close_raises_the_error_that_no_one_has_collected(client):
     finished.result()
     with pytest.raises(ValueError, match="bad tile"):
         failed.result()
+
+
+def test_read_waits_for_an_assignment_that_repeats_the_value_of_a_copy(stored):
+    with ro.deferred(wait=False) as first_job:
+        launch_sleep(stored, 0.5)
+    copy = stored.copy()
+    first_job.result()
+    copy += 100
+    with ro.deferred(wait=False):
+        ro.map_blocks(fail_tile, launch_sleep(stored, 0.5), dtype=float)
+        copy[...] = stored
+    with pytest.raises(ValueError, match="bad tile"):
+        copy.compute()
+    np.testing.assert_array_equal(copy, EXPECTED + 100)
+
+
+def test_cancel_covers_the_launches_after_an_earlier_error_that_the_body_has_caught(stored):
+    with ro.deferred(wait=False) as first_job:
+        ro.map_blocks(fail_tile, launch_sleep(stored, 0.5), dtype=float) * 2 + 1
+    with ro.deferred(wait=False) as second_job:
+        with pytest.raises(ValueError, match="bad tile"):
+            first_job.result()
+        stored[...] = launch_sleep(stored, 30)
+    assert second_job.cancel()
+    np.testing.assert_array_equal(stored, EXPECTED)
+
+
+def test_handle_has_the_error_that_another_coroutine_has_caught(stored):
+    async def read_values():
+        with pytest.raises(ValueError, match="bad tile"):
+            stored.sum().compute()
+
+    async def run_block():
+        with ro.deferred(wait=False) as job:
+            stored[...] = ro.map_blocks(fail_tile, launch_sleep(stored, 0.5), dtype=float)
+            await asyncio.create_task(read_values())
+        return job
+
+    with pytest.raises(ValueError, match="bad tile"):
+        asyncio.run(run_block()).result()
+
+
+def test_result_of_a_finished_block_does_not_wait_for_the_lock(any_mode_client, stored):
+    with ro.deferred(wait=False) as job:
+        launch_sleep(stored, 0)
+    wait_until(job.done)
+    with ThreadPoolExecutor() as pool, any_mode_client.session.lock:
+        assert pool.submit(job.result).result(30) is None
+
+
+@pytest.mark.long
+def test_large_earlier_write_commits_while_a_block_runs(shared_cluster):
+    with connect_to_empty_cluster(shared_cluster, commit_interval=2) as client:
+        state, other = ro.asarray(np.zeros(8 << 20)), ro.asarray(EXPECTED)
+        client.sync()
+        state += 1
+        assert state[0] == 1
+        with ro.deferred(wait=False) as job:
+            _endless = launch_sleep(other)
+        try:
+            wait_until(
+                lambda: not client.session.inspect_core(lambda core: core.committer.has_uncommitted_launches)
+            )
+        finally:
+            job.cancel()

@@ -507,8 +507,9 @@ class DriverCore:
             # The live arrays may fit on disk after these drops, and not after the next launch.
             or (tables.snapshot.is_behind and not self.committer.backlog.has_launches)
         )
+        is_idle = self.window.is_empty or self._requests.has_unawaited_block
         return self._cut_policy.get_urgency(
-            self.committer.backlog, tables.new_bytes, self.window.is_empty, is_under_pressure, self._now
+            self.committer.backlog, tables.new_bytes, is_idle, is_under_pressure, self._now
         )
 
     def _is_commit_stalled(self) -> bool:

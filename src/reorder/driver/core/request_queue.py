@@ -3,7 +3,7 @@
 from reorder.driver.core.commit import Committer
 from reorder.driver.core.observation import ObservationTracker
 from reorder.driver.core.reads import BlockReader, BypassingRead, ReadRequest
-from reorder.driver.core.requests import SyncLevel, SyncRequest
+from reorder.driver.core.requests import BlockRequest, SyncLevel, SyncRequest
 from reorder.driver.core.tables import RenameTables
 from reorder.driver.core.window import Window
 from reorder.driver.entry import Entry, Failure
@@ -89,6 +89,11 @@ class RequestQueue:
     @property
     def will_await_commit(self) -> bool:
         return not all(map(self._accepts_uncommitted, self.requests))
+
+    @property
+    def has_unawaited_block(self) -> bool:
+        """Whether the program has left a `deferred(wait=False)` block that runs, and waits for nothing."""
+        return set(map(type, self.requests)) == {BlockRequest}
 
     def get_durability_request(self) -> SyncRequest | None:
         requests = self.requests if self._window.is_empty else ()

@@ -1,7 +1,9 @@
 """A deferred block whose exit does not wait, and the handle of its launches."""
 
+import asyncio
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from math import inf
 from threading import current_thread, main_thread
 from types import TracebackType
@@ -17,6 +19,13 @@ from reorder.errors import LaunchCancelledError
 POLL_SECONDS = 0.02
 
 
+def _get_body_owner() -> tuple[int, object]:
+    """Return the calling thread and its task, because the body of a block can await while others run."""
+    with suppress(RuntimeError):
+        return get_thread_id(), asyncio.current_task()
+    return get_thread_id(), None
+
+
 class DeferredHandle:
     """The launches of one `with reorder.deferred(wait=False)` block."""
 
@@ -24,12 +33,12 @@ class DeferredHandle:
         self._session, self._is_block_active = session, is_block_active
         self._body_error: BaseException | None = None
         self._traceback: TracebackType | None = None
-        self._is_submitted, thread_id = False, get_thread_id()
+        self._is_submitted, owner = False, _get_body_owner()
         session.check_open()
         with session.lock:
             session.enter_sync_point("deferred")  # It does not wait. No batch spans the start of the block.
             self._request = BlockRequest(
-                session.launch_count + 1, lambda: get_thread_id() == thread_id and is_block_active()
+                session.launch_count + 1, lambda: _get_body_owner() == owner and is_block_active()
             )
             session.queue.block_requests.add(self._request)
 
@@ -101,22 +110,24 @@ class DeferredHandle:
             if can_return() and not self.done():
                 raise TimeoutError(timeout_message)
             time.sleep(POLL_SECONDS)
-        with session.get_lock():
-            if request.rollback_error is None and not (request.is_done and session.is_closed):
-                session.enter_sync_point("result")
-                try:
-                    session.waiter.wait_until(can_return, request=request)
-                except BaseException as error:
-                    session.waiter.delivery.untrack_error(error)
-                    raise
-                session.queue.output_release.release_outputs()
-            if request.is_pending:
-                raise TimeoutError(timeout_message)
-            raised_error = self._body_error if request.rollback_error is None else request.rollback_error
-            if raised_error is not None:
-                session.waiter.delivery.record_delivery(raised_error)
-                self._traceback = self._traceback or raised_error.__traceback__
-                raise raised_error.with_traceback(self._traceback)
+        # Another thread that waits for later launches holds the lock, and releases the output itself.
+        if request.is_pending or call_with_lock(session.get_lock(), 0, bool):
+            with session.get_lock():
+                if request.rollback_error is None and not (request.is_done and session.is_closed):
+                    session.enter_sync_point("result")
+                    try:
+                        session.waiter.wait_until(can_return, request=request)
+                    except BaseException as error:
+                        session.waiter.delivery.untrack_error(error)
+                        raise
+                    session.queue.output_release.release_outputs()
+        if request.is_pending:
+            raise TimeoutError(timeout_message)
+        raised_error = self._body_error if request.rollback_error is None else request.rollback_error
+        if raised_error is not None:
+            session.waiter.delivery.record_delivery(raised_error)
+            self._traceback = self._traceback or raised_error.__traceback__
+            raise raised_error.with_traceback(self._traceback)
 
     def cancel(self) -> bool:
         """Squash the block's oldest unfinished launch and every later launch. Return False if it is done."""

@@ -57,6 +57,8 @@ class RegisterFile:
 
     def plan_write(self, register: Register, value: Value) -> list[Step]:
         steps: list[Step] = [(setattr, register, "value", value)]
+        if register.value is not None and register.selection is not None:  # A later write could repeat it.
+            steps.append((setattr, register, "selection", None))
         if register.key in self.retention.watched_values:
             steps.append((setitem, self.retention.watched_values, register.key, value))
         reference = self._references.get(register.key)

@@ -48,6 +48,11 @@ def roll_back(
             for request in queue.block_requests
             if request.rollback_error is None and not request.is_in_body() and request.is_affected_by(failure)
         ]
+        steps += [
+            (setattr, request, "launch_indices", range(next_origin.launch_index, request.launch_indices.stop))
+            for request in queue.block_requests
+            if request.is_in_body() and next_origin.launch_index < request.launch_indices.start
+        ]
         if queue.last_block_request and queue.last_block_request.is_affected_by(failure):
             steps.append((setattr, queue, "last_block_request", None))  # The error keeps arrays alive.
     # The array layer makes the launch again after these errors, unless it has already returned.
