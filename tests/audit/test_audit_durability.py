@@ -217,6 +217,50 @@ def test_recovered_operand_that_was_a_view_has_the_values_of_the_view(cluster, t
             client.recover_operands(values)
 
 
+@pytest.mark.parametrize(
+    "update", [lambda opened: opened * 2, lambda opened: 2 * opened[::2], lambda opened: opened]
+)
+def test_value_of_files_alone_that_replaces_a_durable_array_is_stored(cluster, tmp_path, update):
+    with ro.connect(cluster) as client:
+        state = ro.asarray(np.arange(1000.0))
+        client.sync(durable=True)
+        zarr.create_array(tmp_path / "day", data=np.full(state.shape, 5.0))
+        state = update(ro.from_zarr(tmp_path / "day"))
+        client.sync()
+        shutil.rmtree(tmp_path / "day")
+        cluster.restart()
+        np.testing.assert_array_equal(state, update(np.full(1000, 5.0)))
+
+
+def test_replacement_of_the_same_shape_that_cannot_be_stored_keeps_the_snapshot(cluster, tmp_path):
+    with ro.connect(cluster) as client:
+        state = ro.asarray(np.arange(1000.0))
+        client.sync(durable=True)
+        zarr.create_array(tmp_path / "day", data=np.ones(state.shape))
+        opened = ro.from_zarr(tmp_path / "day")
+        shutil.rmtree(tmp_path / "day")
+        state = opened * 2
+        with pytest.raises(ro.ClusterMemoryError, match="previous durable snapshot stays"):
+            client.sync()
+    cluster.restart()
+    with ro.connect(cluster) as client:
+        arrays = [array for label, array in client.recover_arrays().items() if "(snapshot)" in label]
+        np.testing.assert_array_equal(arrays, [np.arange(1000.0)])
+
+
+def test_close_after_the_cluster_does_not_repeat_a_refused_sync(tmp_path):
+    options = {"executors_per_node": 1, "disk_limit": "12MiB", "data_directory": tmp_path}
+    with ro.LocalCluster(2, "256MiB", **options) as cluster:
+        client = ro.connect(cluster)
+        state = ro.asarray(np.arange(1 << 20))
+        client.sync(durable=True)
+        state = state + 1
+        with pytest.raises(ro.ClusterMemoryError):
+            client.sync()
+    client.close()
+    assert client.session.is_closed
+
+
 def test_unreadable_result_does_not_fail_a_sync(cluster, tmp_path):
     with ro.connect(cluster) as client:
         state = upload_ones()

@@ -14,7 +14,6 @@ from reorder.array.core.lowering import create_array, store_expression
 from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.redistribution import store_tiles
 from reorder.array.core.views import apply_view, get_view_tiles, make_region_view, select_region_expression
-from reorder.driver.core.limits import USABLE_STORAGE_FRACTION
 from reorder.driver.frontend import publication
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch, Register
@@ -205,11 +204,7 @@ def _store_large_references(session: Session, keys: Container[str]) -> list[tupl
     for register, region in _find_references(session, keys):
         if not _reads_file(selection := _select_region(register, region)):
             continue
-        free_bytes = session.get_free_bytes()
-        if view := session.channel.view:
-            disk_bytes = USABLE_STORAGE_FRACTION * view.compute_capacity(lambda member: member.disk_bytes)
-            free_bytes = min(free_bytes, int(disk_bytes) - session.channel.stored_bytes)
-        if get_nbytes(selection) <= free_bytes:
+        if get_nbytes(selection) <= session.get_free_durable_bytes():
             reference = register.get_value()
             with session.suppress_shortage():
                 _store_region(session, "sync", register, region)

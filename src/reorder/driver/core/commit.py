@@ -5,10 +5,10 @@ from collections import Counter
 from reorder.driver.core.cut_policy import MIN_LARGE_CUT_BYTES, Backlog, CutPolicy, CutUrgency
 from reorder.driver.core.dispatch import ENCODING_ERRORS, Dispatcher
 from reorder.driver.core.durability import (
+    Replacements,
     SnapshotChange,
     make_reference_error,
     make_snapshot_error,
-    select_blocking_values,
 )
 from reorder.driver.core.limits import Limits
 from reorder.driver.core.requests import SyncLevel, SyncRequest
@@ -111,14 +111,14 @@ class Committer:
         change = snapshot.plan_retention(tables.committed, cut.values)
         attempt = self._attempt = _Attempt(cut, change, self.backlog, urgency, now)
         attempt.durability_request, self.backlog = durability_request, Backlog(now)
-        replacements = {}
+        replacements = Replacements({}, {})
         if change.is_behind:
             replacements = snapshot.find_replacements(tables.retired)
-            snapshot.has_replacements = bool(replacements)
+            snapshot.has_replacements = any(replacements)
         if snapshot.is_blocked(cut.values):
             self._record_snapshot_error(attempt, True, "an array that was not durable has been lost")
-        elif blocking_values := select_blocking_values(replacements):
-            attempt.snapshot_error = make_reference_error(blocking_values)
+        elif replacements.required:
+            attempt.snapshot_error = make_reference_error(replacements.required.values())
         elif durability_request is not None or change.is_behind:
             is_complete = durability_request is not None and durability_request.level == SyncLevel.DURABLE
             change = snapshot.plan_advance(tables.retired, cut.values, is_complete)

@@ -15,7 +15,6 @@ from reorder.primitives.expressions import (
     Expression,
     Source,
     get_nbytes,
-    get_versions,
     is_derived,
     iterate_leaves,
 )
@@ -51,16 +50,21 @@ def _reads_file(value: Value) -> bool:
     return any(type(leaf) is Source for leaf in iterate_leaves(value.expression))
 
 
-def _has_stored_operand(value: Value) -> bool:
-    return bool(get_versions(value.expression)) or reads_scratch(value.expression)
-
-
 def _is_file_result(value: Value) -> bool:
     """Return whether value needs a file, and is more than an opened variable or a selection of one."""
     leaf_types = set(map(type, iterate_leaves(value.expression)))
     return Source in leaf_types and (
         len(leaf_types) > 1 or is_derived(value.expression) or reads_scratch(value.expression)
     )
+
+
+class Replacements(NamedTuple):
+    """By key, the values that need a file, and may have replaced a durable array that needed none."""
+
+    required: dict[str, Value]
+    """The snapshot does not advance until these are stored."""
+    optional: dict[str, Value]
+    """These are stored if they are small."""
 
 
 class Snapshot:
@@ -85,10 +89,8 @@ class Snapshot:
         self._versions = {catalog.versions[version_id] for version_id in catalog.durable_versions}
         self._confirmed_versions: set[Version] = set()
         """On the disk of every holder of this epoch."""
-        self._synced_keys: set[str] = set()
-        """The arrays that were durable at the last sync, and needed no file."""
-        self._constant_keys: set[str] = set()
-        """Those of _synced_keys that had no blocks."""
+        self._synced_shapes: dict[str, tuple[int, ...]] = {}
+        """Of the arrays that were durable at the last sync, and needed no file."""
         self.record_sync(
             {key.removeprefix(SNAPSHOT_PREFIX): values[key] for key in (*self.keys, *self.superseded)}
         )
@@ -98,26 +100,35 @@ class Snapshot:
         """As of the latest cut that changed a durable array. Otherwise a sync need not look for them."""
 
     def record_sync(self, values: Mapping[str, Value]) -> None:
-        self._synced_keys = {key for key, value in values.items() if not _reads_file(value)}
-        self._constant_keys = {key for key in self._synced_keys if not get_versions(values[key].expression)}
+        self._synced_shapes = {
+            key: item.expression.shape for key, item in values.items() if not _reads_file(item)
+        }
 
-    def find_replacements(self, table: Mapping[str, Value]) -> dict[str, Value]:
-        """Return the results that need a file, and may have replaced a synced array that table has lost.
+    def find_replacements(self, table: Mapping[str, Value]) -> Replacements:
+        """The driver sees no variable names, so any value of a file may replace a synced array of table.
 
-        A result of a stored array has a stored operand. That of a constant, such as zeros, may have none.
+        A result is required if it has the shape of such an array, or is in scratch, where it has no operands.
+        Any other result of that array keeps its blocks in the snapshot.
         """
         values = {
             key: value
             for key, value in table.items()
             if self.allowed_references.get(key) is not value.expression
             and self._covers(key)
-            and _is_file_result(value)
+            and _reads_file(value)
         }
-        if not values or not (lost_keys := self._synced_keys - (table.keys() - values.keys())):
-            return {}
-        if not lost_keys.isdisjoint(self._constant_keys):
-            return values
-        return {key: item for key, item in values.items() if key in lost_keys or _has_stored_operand(item)}
+        replacements = Replacements({}, {})
+        if not values or not (lost_keys := self._synced_shapes.keys() - (table.keys() - values.keys())):
+            return replacements
+        lost_shapes = {self._synced_shapes[key] for key in lost_keys}
+        for key, value in values.items():
+            has_lost_shape = value.expression.shape in lost_shapes
+            if _is_file_result(value):
+                is_required = has_lost_shape or reads_scratch(value.expression)
+                (replacements.required if is_required else replacements.optional)[key] = value
+            elif has_lost_shape:
+                replacements.optional[key] = value
+        return replacements
 
     def forget_holders(self) -> None:
         self._confirmed_versions.clear()
@@ -196,13 +207,8 @@ class Snapshot:
         self._confirmed_versions.update(change.versions)
 
 
-def select_blocking_values(replacements: Mapping[str, Value]) -> list[Value]:
-    """Return those in scratch. Any other expression keeps its stored operands in the snapshot."""
-    return [value for value in replacements.values() if reads_scratch(value.expression)]
-
-
 def make_reference_error(values: Iterable[Value]) -> ClusterError:
-    """Return the error for the values of select_blocking_values."""
+    """Return the error for the values of Replacements.required."""
     labels = ", ".join(
         sorted({f"{get_nbytes(item.expression):,} bytes from {item.origin.label}" for item in values})
     )

@@ -14,7 +14,8 @@ from numpy.typing import NDArray
 from reorder.driver.backend import Backend
 from reorder.driver.call_site import CallerState
 from reorder.driver.channel import ALL_LAUNCHES, WAIT_SLICE_SECONDS
-from reorder.driver.core.durability import SNAPSHOT_PREFIX, select_blocking_values
+from reorder.driver.core.durability import SNAPSHOT_PREFIX, Replacements
+from reorder.driver.core.limits import USABLE_STORAGE_FRACTION
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.core.reads import BypassingRead, ReadRequest, count_transferred_bytes
 from reorder.driver.core.requests import BlockRequest, SyncLevel, SyncRequest
@@ -25,6 +26,7 @@ from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.faults import ArrayFactory, Fault, FaultHistory, label_registers
 from reorder.driver.frontend.front_end import FrontEnd
 from reorder.driver.frontend.registers import FORWARDED_PREFIX
+from reorder.driver.frontend.result_cache import WORKING_SET_FACTOR
 from reorder.driver.frontend.scratch_space import ScratchSpace
 from reorder.driver.launch import PUBLISHED_PREFIX, Launch, Register, Value, create_register
 from reorder.errors import (
@@ -167,47 +169,68 @@ class Session(FrontEnd):
                     {item.key: item.get_value() for item in self.get_registers()}
                 )
 
+    def _has_unreported_values(self) -> bool:
+        """Return whether the snapshot lacks a value that the program does not know to be volatile."""
+        values = self.inspect_core(
+            lambda core: core.tables.snapshot.select_pending_values(core.tables.committed)
+        )
+        reported = self._reported_values
+        return any(
+            key not in reported or reported[key].expression is not value.expression
+            for key, value in values.items()
+        )
+
     def _check_snapshot(self, repeats_error: bool) -> None:
-        """Without repeats_error, raise only for a value that the program does not know to be volatile."""
-
-        def has_unreported_values(core: DriverCore) -> bool:
-            values, reported = (
-                core.tables.snapshot.select_pending_values(core.tables.committed),
-                self._reported_values,
-            )
-            return any(
-                key not in reported or reported[key].expression is not value.expression
-                for key, value in values.items()
-            )
-
+        """Without repeats_error, raise only for an unreported value."""
         snapshot = self.channel.snapshot
-        raises = not snapshot.is_behind or repeats_error or self.inspect_core(has_unreported_values)
-        if raises and (replacements := self._find_replacements()):
+        raises = not snapshot.is_behind or repeats_error or self._has_unreported_values()
+        if raises and any(replacements := self._find_replacements()):
             self._store_replacements(replacements)
             self.waiter.wait_for_level(SyncLevel.COMMITTED)
         if snapshot.is_behind:
             self._advance_snapshot(SyncLevel.SNAPSHOT, raises)
 
-    def _find_replacements(self) -> dict[str, Value]:
+    def _find_replacements(self) -> Replacements:
         if not self.channel.snapshot.has_replacements:
-            return {}
+            return Replacements({}, {})
         return self.inspect_core(lambda core: core.tables.snapshot.find_replacements(core.tables.retired))
 
-    def _store_replacements(self, replacements: dict[str, Value]) -> None:
+    def get_free_durable_bytes(self) -> int:
+        """Like get_free_bytes, for an array that must also fit on the disks."""
+        if not (view := self.channel.view):
+            return self.get_free_bytes()
+        disk_bytes = USABLE_STORAGE_FRACTION * view.compute_capacity(lambda member: member.disk_bytes)
+        return min(self.get_free_bytes(), int(disk_bytes) - self.channel.stored_bytes)
+
+    def _store_replacements(self, replacements: Replacements) -> None:
         """One that is too large or unreadable stays an expression. At exit, it has no register."""
         registers = {register.key: register for register in self.get_registers()}
-        unheld_keys = self.faults.get_unheld_keys()
-        for key, value in replacements.items():
-            if key not in unheld_keys:
-                with self.suppress_shortage((ClusterMemoryError, SourceChangedError, CorruptSourceError)):
-                    self._store_array(registers.get(key) or Register(self, key, value))
+        snapshot, unheld_keys = self.channel.snapshot, self.faults.get_unheld_keys()
+        for key, value in (replacements.required | replacements.optional).items():
+            is_exempt = key in unheld_keys
+            if not is_exempt and (key in replacements.required or self._is_worth_storing(value)):
+                try:
+                    with self.suppress_shortage():
+                        self._store_array(registers.get(key) or Register(self, key, value))
+                except (SourceChangedError, CorruptSourceError) as error:
+                    self.waiter.delivery.untrack_error(error)
+                    is_exempt = bool(value.versions)  # Only its operands can be saved, and it keeps them.
+            if is_exempt:
+                snapshot.allowed_references = {**snapshot.allowed_references, key: value.expression}
+
+    def _is_worth_storing(self, value: Value) -> bool:
+        """A result of a stored array releases its operands. Any other value only takes further storage."""
+        nbytes, free_bytes = get_nbytes(value.expression), self.get_free_durable_bytes()
+        if value.versions:
+            return nbytes <= free_bytes
+        return WORKING_SET_FACTOR * nbytes <= free_bytes and not value.expression.dtype.hasobject
 
     @contextmanager
-    def suppress_shortage(self, types: tuple[type[Exception], ...] = (ClusterMemoryError,)) -> Iterator[None]:
+    def suppress_shortage(self) -> Iterator[None]:
         """The caller has committed all else, so the rollback undoes nothing that must be reported."""
         try:
             yield
-        except types as error:
+        except ClusterMemoryError as error:
             self.waiter.delivery.untrack_error(error)
 
     def _advance_snapshot(self, level: SyncLevel, raises: bool = True) -> bool:
@@ -405,7 +428,7 @@ class Session(FrontEnd):
         ):
             self.enter_sync_point(operation)
             is_lost = self._advance_snapshot(SyncLevel.SNAPSHOT, raises=False)
-            if snapshot.superseded and select_blocking_values(self._find_replacements()):
+            if snapshot.superseded and self._find_replacements().required:
                 snapshot.is_pinned = True
         return is_lost or snapshot.is_pinned
 
@@ -524,7 +547,9 @@ class Session(FrontEnd):
         if self.channel.failure is not None or self.queue.get_unretired_load().launches:
             return True
         snapshot = self.channel.snapshot
-        return snapshot.is_active and (snapshot.is_behind or self.queue.has_uncommitted_launches())
+        if not snapshot.is_active:
+            return False
+        return self.queue.has_uncommitted_launches() or (snapshot.is_behind and self._has_unreported_values())
 
     def _disconnect(self, frees_arrays: bool) -> None:
         registers: list[Register] = []
