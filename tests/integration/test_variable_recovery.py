@@ -174,6 +174,20 @@ def test_cell_that_closes_the_client_records_its_names(address, tmp_path, templa
     assert actual == {"previous": [1, 2, 3], "state": [2, 4, 6], "tas": [0, 1, 2, 3]}
 
 
+def test_cell_during_which_the_cluster_stops_records_its_names(tmp_path):
+    with ro.LocalCluster(2, "256MiB", executors_per_node=1, data_directory=tmp_path) as cluster:
+        with start_kernel(cluster.address) as run_cell:
+            run_cell("state = ro.arange(4) * 10; client.sync(durable=True)")
+            run_cell(
+                "previous = state; state = state + 1; client.sync(durable=True)\n"
+                "client.session.channel.stop(ro.ClusterError('the cluster has been shut down'))\n"
+                "while client.session.is_usable: pass"
+            )
+        with ro.connect(cluster.address) as client:
+            actual = {name: array.tolist() for name, array in client.recover_variables().items()}
+    assert actual == {"previous": [0, 10, 20, 30], "state": [1, 11, 21, 31]}
+
+
 def test_stale_snapshot_outlasts_the_rebinding_of_lost_variables(tmp_path, caplog):
     options = {"executors_per_node": 1, "disk_limit": "14MiB", "data_directory": tmp_path}
     with ro.LocalCluster(2, "256MiB", **options) as cluster:

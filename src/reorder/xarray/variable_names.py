@@ -83,8 +83,10 @@ class VariableNames:
         }
 
     def record_names(self, cell_result: object = None) -> None:
-        if self._shell is None or os.getpid() != self._pid or not self._session.is_usable:
+        if self._shell is None or os.getpid() != self._pid or self._session.is_closed:
             return
+        if not self._session.is_usable and self._directory.read_labels() != self._written:
+            return  # A later client has replaced this one, and records its own names.
         try:
             self._record_variables(dict(self._shell.user_ns))
         except (Exception, KeyboardInterrupt) as error:
