@@ -21,6 +21,13 @@ def check_ownership() -> None:
         check()
 
 
+def create_private_directory(directory: Path) -> None:
+    """Path.mkdir would give the missing parents the mode of the umask."""
+    if not directory.parent.exists():
+        create_private_directory(directory.parent)
+    directory.mkdir(mode=0o700, exist_ok=True)
+
+
 def sync_path(path: str | os.PathLike[str]) -> None:
     """Make the contents of a file, or the entries of a directory, durable."""
     descriptor = os.open(path, os.O_RDONLY)

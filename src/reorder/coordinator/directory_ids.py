@@ -1,6 +1,8 @@
 """Identifies the data directories of a cluster's coordinators. No copy of a directory has its id."""
 
+import os
 import secrets
+import socket
 from contextlib import suppress
 from pathlib import Path
 
@@ -23,13 +25,18 @@ class DirectoryIdReply(Struct, tag=True, array_like=True):
 
 
 def read_directory_id(directory: Path) -> str:
-    """A copy can set neither the ctime of the marker, nor with hard links the inode of the directory."""
+    """A copy can set neither the ctime of the marker, nor with hard links the inode of the directory.
+
+    A snapshot of the block device keeps both, but is mounted at another path or on another host.
+    """
     path = directory / IDENTITY_MARKER_NAME
     with suppress(OSError):
         path.touch(0o600, exist_ok=False)
     try:
         status = path.stat()
-        return xxh3_64_hexdigest(f"{directory.stat().st_ino}-{status.st_ino}-{status.st_ctime_ns}".encode())
+        inodes = f"{directory.stat().st_ino}-{status.st_ino}-{status.st_ctime_ns}"
+        mount_point = next(filter(os.path.ismount, path.resolve().parents), "")
+        return xxh3_64_hexdigest(os.fsencode(f"{inodes}-{socket.gethostname()}-{mount_point}"))
     except OSError:
         return secrets.token_hex(8)
 

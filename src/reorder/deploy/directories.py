@@ -12,6 +12,7 @@ from pathlib import Path
 
 from reorder.deploy.leases import DirectoryLease, has_running_owner, make_owner_record
 from reorder.durability import LOCK_FILE_NAME, sync_ancestors, sync_path
+from reorder.durability import create_private_directory as create_private_directory
 from reorder.errors import ClusterError
 from reorder.linux import UNSUPPORTED_LOCK_ERRNOS
 from reorder.transport.credentials import Credentials
@@ -20,13 +21,6 @@ CONNECTION_FILE_NAME = "connection.json"
 NODE_ID_FILE_NAME = "node-id"
 CLUSTER_ID_FILE_NAME = "cluster-id"
 RESTORE_STAGING_NAME = "incomplete-restore"
-
-
-def create_private_directory(directory: Path) -> None:
-    """Path.mkdir would give the missing parents the mode of the umask."""
-    if not directory.parent.exists():
-        create_private_directory(directory.parent)
-    directory.mkdir(mode=0o700, exist_ok=True)
 
 
 def check_restore_complete(directory: Path) -> None:

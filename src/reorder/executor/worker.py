@@ -40,7 +40,7 @@ from reorder.executor.messages import (
 )
 from reorder.executor.recomputation import run_recorded_call
 from reorder.executor.result_frames import send_result_frame
-from reorder.executor.scratch_reader import REMOTE_MARKER, ScratchReader, reads_remote_scratch
+from reorder.executor.scratch_reader import REMOTE_MARKER, ScratchReader, find_remote_stores
 from reorder.executor.setup_runner import SetupRunner
 from reorder.executor.user_tasks import UserTaskMonitor
 from reorder.executor.writer_hooks import install_writer_hooks
@@ -97,20 +97,6 @@ def _get_first_environment(request: TaskRequest) -> Environment:
     return msgpack.decode(data, type=Environment) if data else request.environment
 
 
-def _needs_scratch_reader(request: TaskRequest, stage: Stage, lacks_network: bool) -> bool:
-    """Searching the bytes first spares an ordinary task the traversal of its expressions."""
-    return (
-        lacks_network
-        and network_access.open_relayed_source is None
-        and bool(request.payloads or REMOTE_MARKER in request.stage)
-        and reads_remote_scratch(stage)
-    )
-
-
-def _start_scratch_reader() -> None:
-    network_access.open_relayed_source = ScratchReader().open_source
-
-
 class TaskRunner:
     """Runs TaskRequests against the blocks that a mapper can reach."""
 
@@ -130,6 +116,7 @@ class TaskRunner:
         self._progress = progress
         self._has_unwritten_tiles = False
         self._is_first_task = True
+        self._relayed_store_keys: set[str] = set()
         """A new executor would then get the same result."""
         self._pid = os.getpid()
         self._payloads: dict[bytes, bytes] = {}
@@ -164,9 +151,7 @@ class TaskRunner:
             request, stage, manifest
         ):
             return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
-        if _needs_scratch_reader(request, stage, monitor.is_confined or manifest is not None) and not (
-            self._setups.schedule_call(_start_scratch_reader)
-        ):
+        if (monitor.is_confined or manifest is not None) and not self._prepare_scratch_reader(request, stage):
             return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
         if request.squashed_sequence is not None:  # The squash precedes the functions that this task runs.
             request = replace(request, squashed_sequence=None)
@@ -194,6 +179,19 @@ class TaskRunner:
                 result.summary.digest, result.summary.properties | monitor.properties
             )
         return result
+
+    def _prepare_scratch_reader(self, request: TaskRequest, stage: Stage) -> bool:
+        """Return False if stage needs a reader that only a new executor can start."""
+        # Searching the bytes first spares an ordinary task the traversal of its expressions.
+        stores = find_remote_stores(stage) if request.payloads or REMOTE_MARKER in request.stage else {}
+        if stores.keys() <= self._relayed_store_keys:
+            return True
+
+        def start_reader() -> None:
+            network_access.open_relayed_source = ScratchReader(stores).open_source
+            self._relayed_store_keys = set(stores)
+
+        return self._setups.schedule_call(start_reader)
 
     def _run_on_blocks(
         self,

@@ -13,7 +13,7 @@ from reorder.driver.settings import Settings
 from reorder.errors import ScratchError
 from reorder.files.object_store.block_store import open_block_store
 from reorder.files.owners import has_process_ended, make_process_name
-from reorder.primitives.block_store import BlockStore
+from reorder.primitives.block_store import BlockStore, DirectoryBlockStore
 from reorder.transport.credentials import (
     ConnectionInfo,
     ScratchDefaults,
@@ -55,7 +55,10 @@ def select_scratch_store(settings: Settings, connection: ConnectionInfo) -> Bloc
     location, options = settings.scratch, settings.scratch_options
     if location is None:
         location, options = connection.scratch.location, {**connection.scratch.options, **(options or {})}
-    return open_block_store(location, options or None) if location else None
+    store = open_block_store(location, options or None) if location else None
+    return (
+        DirectoryBlockStore(store.url, is_private=True) if isinstance(store, DirectoryBlockStore) else store
+    )
 
 
 def open_scratch(settings: Settings, connection: ConnectionInfo) -> BlockStore | None:

@@ -10,13 +10,13 @@ import shutil
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import groupby
 from pathlib import Path
 from typing import Self, TypeVar
 
-from reorder.durability import sync_ancestors, sync_path
+from reorder.durability import create_private_directory, sync_ancestors, sync_path
 from reorder.primitives.nfs import (
     REMOVAL_ERRORS,
     SILLY_RENAME_PREFIX,
@@ -120,6 +120,8 @@ class DirectoryBlockStore(BlockStore):
     """Stored descriptions name this class. url is an absolute path. The file system must have hard links."""
 
     url: str
+    is_private: bool = field(default=False, compare=False)
+    """Its new directories have mode 0700. Otherwise only url has, so an existing one decides who may read."""
     is_remote = False
 
     def pack_payload(self, value: object) -> Payload:
@@ -133,6 +135,7 @@ class DirectoryBlockStore(BlockStore):
         directory, temporary_path = os.path.dirname(path), f"{path}.{secrets.token_hex(8)}{TEMPORARY_SUFFIX}"
         try:
             if not os.path.isdir(directory):
+                create_private_directory(Path(directory if self.is_private else self.url))
                 os.makedirs(directory, exist_ok=True)
                 sync_ancestors(directory)
             with open(temporary_path, "xb", buffering=WRITE_BUFFER_BYTES) as file:

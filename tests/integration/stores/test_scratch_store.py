@@ -1,5 +1,8 @@
 """Scratch on an object store."""
 
+import pickle
+from pathlib import Path
+
 import numpy as np
 import psutil
 import pytest
@@ -66,6 +69,21 @@ def test_function_reads_scratch_in_its_own_confined_task(series, cluster, monkey
     monkeypatch.setattr(PassPlanner, "_add_buffers", None)
     np.testing.assert_array_equal(series.map_blocks(double_if_confined, dtype=float), 2 * VALUES)
     assert list_scratch_readers(cluster)
+
+
+def test_scratch_reader_loads_no_pickle_of_a_task(series, tmp_path):
+    class MarkerCreation:
+        def __reduce__(self):
+            return Path.touch, (tmp_path / "ScratchArray",)
+
+    def open_source(tile, data):
+        from reorder.primitives.network_access import network_access
+
+        return tile * (network_access.open_relayed_source(data) is None)
+
+    result = series.map_blocks(open_source, data=pickle.dumps(MarkerCreation()), dtype=float)
+    np.testing.assert_array_equal(result, VALUES)
+    assert not (tmp_path / "ScratchArray").exists()
 
 
 def test_function_with_an_effect_reads_scratch(series, tmp_path):
