@@ -12,10 +12,10 @@ import reorder as ro
 from reorder.deploy.resources import get_usable_core_count
 from tests.support import connect_to_empty_cluster
 
-pytest_plugins = ["pytester", "tests.cluster_logs", "tests.long_cases"]
+pytest_plugins = ["pytester", "tests.cluster_logs", "tests.failure_summaries", "tests.long_cases"]
 
 hypothesis.settings.register_profile(
-    "untimed", deadline=None, suppress_health_check=[hypothesis.HealthCheck.too_slow]
+    "untimed", deadline=None, derandomize=True, suppress_health_check=[hypothesis.HealthCheck.too_slow]
 )
 hypothesis.settings.load_profile("untimed")
 

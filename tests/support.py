@@ -19,6 +19,22 @@ def wait_until(predicate, timeout=60.0):
     return result
 
 
+def kill_node_when(cluster, client, node_index, predicate):
+    """predicate(core) and the kill run together on the I/O thread, so no launch can retire between them."""
+
+    def kill_if_due(core):
+        if is_due := bool(predicate(core)):
+            cluster.kill_node(node_index)
+        return is_due
+
+    wait_until(lambda: client.session.inspect_core(kill_if_due))
+
+
+def wait_for_recovery(client):
+    """The results of a launch can arrive before the view that evicts a killed node."""
+    wait_until(lambda: client.get_stats()["recoveries"])
+
+
 def connect_to_empty_cluster(cluster, **settings):
     """Drop the arrays that outlast the client of an earlier test, because they count in bytes_stored."""
     client = ro.connect(cluster.address, **settings)

@@ -21,7 +21,7 @@ from tests.capacity_support import (
     open_archive,
     retry_slow_increment,
 )
-from tests.support import wait_until
+from tests.support import kill_node_when, wait_for_recovery, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -59,8 +59,7 @@ def is_cache_in_use(core):
 
 
 def kill_during_launch(cluster, client):
-    wait_until(lambda: client.session.inspect_core(is_cache_in_use))
-    cluster.kill_node(0)
+    kill_node_when(cluster, client, 0, is_cache_in_use)
 
 
 def evict_cache(client):
@@ -100,7 +99,7 @@ def test_loss_of_a_node_costs_no_value_and_repeats_no_output(
         assert_same(maxima, 2 * VALUES.max(axis=0))
         assert_same(result, 2 * VALUES)
         assert [kill.result() for kill in kills] == [None] * len(kills)
-        assert client.get_stats()["recoveries"] > 0
+        wait_for_recovery(client)
         assert client.get_faults() == []
     expected_lines = [f"{name} 0 {i} {j}" for name in ("double", "sum") for i, j in np.ndindex(5, 5)]
     assert capsys.readouterr().out.splitlines() == expected_lines

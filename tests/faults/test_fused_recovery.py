@@ -10,7 +10,7 @@ import reorder as ro
 from reorder.driver.core import replay
 from reorder.user_code import purity
 from tests.fusion_support import force_fusion, get_fusion_counts
-from tests.support import wait_until
+from tests.support import kill_node_when, wait_for_recovery, wait_until
 
 VALUES = np.arange(12.0) * 1000
 
@@ -41,16 +41,12 @@ def test_node_is_lost_while_a_chain_runs(cluster, client):
         time.sleep(0.15 if tile[0] % 1000 == 6 else 0)
         return tile + 1
 
-    def kill_node():
-        wait_until(lambda: client.session.core.window.running_predictions)
-        cluster.kill_node(1)
-
     with ThreadPoolExecutor() as pool:
-        future = pool.submit(kill_node)
+        future = pool.submit(kill_node_when, cluster, client, 1, lambda core: core.window.running_predictions)
         array = run_loop(advance_tile)
     future.result()
     np.testing.assert_array_equal(array, VALUES + 12)
-    assert client.get_stats()["recoveries"] > 0
+    wait_for_recovery(client)
 
 
 def test_node_is_lost_after_part_of_a_chain_has_returned(cluster, client):

@@ -19,7 +19,7 @@ from tests.capacity_support import (
     open_archive,
     retry_slow_increment,
 )
-from tests.support import get_next_lineno, wait_until
+from tests.support import get_next_lineno, kill_node_when, wait_for_recovery, wait_until
 
 CLUSTER_OPTIONS = {"nodes": 3, "executors_per_node": 1, "memory_limit": "256MiB"}
 
@@ -48,16 +48,21 @@ def double_slowly(tile, block_id):
 
 
 def kill_during_launch(cluster, client):
-    wait_until(
-        lambda: client.session.inspect_core(
-            lambda core: any(item.summary.tile_count > 30 for item in core.window.running)
-        )
+    kill_node_when(
+        cluster, client, 0, lambda core: any(item.summary.tile_count > 30 for item in core.window.running)
     )
-    cluster.kill_node(0)
+
+
+@pytest.fixture
+def restart_node(cluster):
+    """Also after a failure, because the tests of this module share the cluster."""
+    yield
+    cluster.restart_node(0, wipe=True)
 
 
 @pytest.mark.long
 @pytest.mark.parametrize("moment", ["launch", "between", "consumer"])
+@pytest.mark.usefixtures("restart_node")
 def test_loss_of_a_node_costs_no_value_and_repeats_no_output(cluster, client, series, capsys, moment):
     with ThreadPoolExecutor() as pool:
         kill = pool.submit(kill_during_launch, cluster, client) if moment == "launch" else None
@@ -68,10 +73,9 @@ def test_loss_of_a_node_costs_no_value_and_repeats_no_output(cluster, client, se
         kill = pool.submit(kill_during_launch, cluster, client) if moment == "consumer" else kill
         assert_same(result.sum(axis=0), 2 * VALUES.sum(axis=0), 1e-9)
         assert kill is None or kill.result() is None
-    assert client.get_stats()["recoveries"] > 0
+    wait_for_recovery(client)
     assert count_recomputed_tiles(client) > 0
     assert capsys.readouterr().out.splitlines() == [f"0 {i} {j}" for i, j in np.ndindex(5, 5)]
-    cluster.restart_node(0, wipe=True)
 
 
 def test_changed_source_is_an_error_and_not_a_new_value(series, tmp_path):
@@ -149,6 +153,7 @@ def test_consumer_of_a_function_of_stored_data_raises_at_its_line(cluster, tmp_p
 
 
 @pytest.mark.long
+@pytest.mark.usefixtures("restart_node")
 def test_loss_of_a_node_during_a_forwarded_pass(cluster, client, series, capsys):
     with ThreadPoolExecutor() as pool, ro.deferred():
         kill = pool.submit(kill_during_launch, cluster, client)
@@ -157,9 +162,8 @@ def test_loss_of_a_node_during_a_forwarded_pass(cluster, client, series, capsys)
     kill.result()
     assert_same(total, 2 * VALUES.sum(axis=0), 1e-9)
     assert_same(result, 2 * VALUES)
-    assert client.get_stats()["recoveries"] > 0
+    wait_for_recovery(client)
     assert capsys.readouterr().out.splitlines() == [f"0 {i} {j}" for i, j in np.ndindex(5, 5)]
-    cluster.restart_node(0, wipe=True)
 
 
 @pytest.mark.long

@@ -13,7 +13,7 @@ import psutil
 import pytest
 
 import reorder as ro
-from tests.support import get_next_lineno, wait_until
+from tests.support import get_next_lineno, kill_node_when, wait_for_recovery, wait_until
 
 VALUES = np.arange(24 * 4096.0).reshape(24, 4096)
 
@@ -53,11 +53,17 @@ def add_one_slowly(block):
 def test_node_killed_during_a_launch_costs_only_time(cluster):
     with connect(cluster) as client:
         array = upload_values()
-        threading.Timer(0.15, cluster.kill_node, (1,)).start()
+        arguments = (
+            cluster,
+            client,
+            1,
+            lambda core: any(item.summary.call_count for item in core.window.running),
+        )
+        threading.Thread(target=kill_node_when, args=arguments).start()
         for _ in range(3):
             array = ro.map_blocks(add_one_slowly, array, dtype=float)
         np.testing.assert_array_equal(array, VALUES + 3)
-        assert client.get_stats()["recoveries"] >= 1
+        wait_for_recovery(client)
         assert client.get_faults() == []
 
 

@@ -42,15 +42,15 @@ def test_hung_tile_runs_on_another_host_and_prints_once(cluster, client, capsys)
     result = ro.map_blocks(double_tile, ro.asarray(VALUES, chunks=(1, -1)), dtype=float)
     np.testing.assert_array_equal(result, VALUES * 2)
     assert capsys.readouterr().out == "tile 0\ntile 1\ntile 2\n"
-    assert client.get_stats()["backups_won"] == 1
+    assert client.get_stats()["backups_won"] >= 1  # A starved tile gets a backup too.
 
 
 @pytest.mark.long
 def test_hung_tile_raises_its_error_before_those_of_later_tiles(cluster, client):
     node_pids = cluster.node_pids[:1]
     array = ro.asarray(VALUES, chunks=(1, -1))
-    pids = np.asarray(ro.map_blocks(lambda _: np.full((1, 1), os.getppid()), array, chunks=(1, 1), dtype=int))
-    hung_index = pids.ravel().tolist().index(node_pids[0])
+    view, version = client.session.channel.view, array.get_expression().version
+    hung_index = [view.get_block_primary(version, block).node_id for block in range(3)].index("node-0")
 
     def check_tile(tile, block_id=None):
         hang_on(node_pids)
@@ -61,6 +61,7 @@ def test_hung_tile_raises_its_error_before_those_of_later_tiles(cluster, client)
     with pytest.raises(KeyError) as caught:
         ro.map_blocks(check_tile, array, dtype=float)
     assert ro.get_fault(caught.value).tile_index == (hung_index, 0)
+    assert client.get_stats()["backups_started"]
 
 
 @pytest.mark.long

@@ -31,19 +31,24 @@ def test_large_arrays_with_equal_chunks_have_their_blocks_on_the_same_nodes():
         )
 
 
-def increment_slowly(tile):
-    time.sleep(0.2)
-    return tile + 1
-
-
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the freed blocks of the input are not restored"
 )
 def test_loss_during_a_function_that_frees_its_input_repeats_only_some_tiles(tmp_path):
-    def kill_node():
-        wait_until(lambda: client.session.inspect_core(is_input_partly_freed))
-        cluster.kill_node(0)
+    def increment_slowly(tile, block_id):
+        time.sleep(0.2)
+        while block_id == (0, 4, 4) and not gate_path.exists():
+            time.sleep(0.05)
+        return tile + 1
 
+    def kill_node():
+        try:
+            wait_until(lambda: client.session.inspect_core(is_input_partly_freed))
+            cluster.kill_node(0)
+        finally:
+            gate_path.touch()
+
+    gate_path = tmp_path / "gate"
     with (
         ro.LocalCluster(nodes=4, executors_per_node=1, memory_limit="256MiB") as cluster,
         connect_with_capacity(cluster, 0.9, runahead=False) as client,

@@ -7,6 +7,7 @@ from tests.random_stencil_programs import compare_stencil_program
 
 
 @pytest.mark.long
+@pytest.mark.timeout(900)  # It takes 90 s on two idle cores.
 @pytest.mark.xfail(strict=True, raises=ro.ClusterMemoryError, reason="the buffers of one pass fill a node")
 def test_read_of_four_stencils_and_a_rolling_mean_fits(tmp_path):
     with ro.LocalCluster(nodes=3, executors_per_node=1, memory_limit="256MiB", disk_limit="4MiB") as cluster:
