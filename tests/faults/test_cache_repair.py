@@ -64,6 +64,7 @@ def test_rechunk_keeps_the_blocks_of_the_other_nodes(client, kill_node, tmp_path
     assert_same(series, VALUES)
 
 
+@pytest.mark.parametrize("client", [1.1], indirect=True)  # A result that fits is stored.
 def test_functions_run_again_only_for_the_lost_tiles(client, kill_node, tmp_path):
     series = open_archive(tmp_path).rechunk(SERIES_CHUNKS)
     result = ro.map_overlap(subtract_neighbors, series, depth=(0, 1, 1), boundary="periodic", dtype=float)

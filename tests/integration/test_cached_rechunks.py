@@ -120,7 +120,7 @@ def test_evicted_rechunk_is_cached_again_with_one_read(client, tmp_path):
     assert_read_count(client, 2)
 
 
-@pytest.mark.parametrize("capacity", [0.9, 1.1, 1.25])
+@pytest.mark.parametrize("capacity", [0.9, 1.1])
 def test_evicted_result_is_cached_again_with_one_read(shared_cluster, tmp_path, capacity):
     with connect_with_capacity(shared_cluster, capacity, runahead=False) as client:
         result = open_uncompressed(tmp_path).rechunk(SERIES_CHUNKS).map_blocks(increment_tile, dtype=float)

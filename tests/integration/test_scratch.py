@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
+from scipy import stats
 
 import reorder as ro
 from reorder.driver.frontend.scratch_collector import ScratchCollector
@@ -258,20 +259,29 @@ def add_constant(tile, constant, block_id):
     return tile + constant
 
 
-@pytest.mark.parametrize(("keeps_results", "array_count"), [(False, 2), (True, 5)])
+def add_silently(tile, constant):
+    return tile + constant
+
+
+@pytest.mark.parametrize(
+    ("function", "keeps_results", "array_count"),
+    [(add_silently, False, 2), (add_silently, True, 5), (add_constant, False, 5)],
+)
 def test_loop_writes_only_the_results_that_it_keeps(
-    shared_cluster, tmp_path, created_names, capsys, keeps_results, array_count
+    shared_cluster, tmp_path, created_names, capsys, function, keeps_results, array_count
 ):
+    """Only a function that is proved to be reproducible can be skipped on a prediction."""
     with connect_with_scratch(shared_cluster, tmp_path) as client:
         result, kept = open_archive(tmp_path).rechunk(SERIES_CHUNKS), []
         for constant in range(4):
-            result = result.map_blocks(add_constant, constant=constant, dtype=float)
+            result = result.map_blocks(function, constant=constant, dtype=float)
             kept += [result] * keeps_results
         total = result.sum()
         np.testing.assert_array_equal(result, VALUES + 1 + 2 + 3)
         np.testing.assert_allclose(total, (VALUES + 6).sum())
         assert (len(created_names), count_recomputed_tiles(client)) == (array_count, 0)
-        assert capsys.readouterr().out == "".join(f"adding {constant}\n" for constant in range(4))
+        expected_lines = [f"adding {constant}" for constant in range(4) if function is add_constant]
+        assert capsys.readouterr().out.splitlines() == expected_lines
         wait_until(lambda: len(list_scratch_arrays(tmp_path)) == max(1, len(kept)))
 
 
@@ -301,14 +311,29 @@ def test_predicted_consumer_does_not_read_unfinished_objects(shared_cluster, tmp
         assert maximum == -VALUES.min()
 
 
-def test_result_of_which_one_copy_fits_is_cached_instead(shared_cluster, tmp_path, created_names):
-    with connect_with_scratch(shared_cluster, tmp_path, 0.9, runahead=False) as client:
+def test_rechunk_of_which_one_copy_fits_is_cached_and_its_function_is_not(
+    shared_cluster, tmp_path, created_names
+):
+    with connect_with_scratch(shared_cluster, tmp_path, 0.9, runahead=False):
         result = open_archive(tmp_path).rechunk(SERIES_CHUNKS)
+        assert created_names == []
         for _ in range(3):
             result = result.map_blocks(np.negative, dtype=float)
+        shutil.rmtree(tmp_path / "archive")
+        assert ro.ones(int(0.8 * VALUES.size)).persist().sum() > 0  # This evicts the cache.
         np.testing.assert_array_equal(np.median(result, axis=0), np.median(-VALUES, axis=0))
-        assert created_names == []
-        assert_single_decoding(client, tmp_path)
+
+
+def test_result_that_varies_undetectably_survives_a_mispredicted_drop(shared_cluster, tmp_path):
+    def add_noise_to_one_tile(tile, block_id):
+        """SciPy draws the random numbers, so this function names no source of them."""
+        return tile + (stats.uniform.random_state.rand() if block_id == (0, 3, 2) else 0)
+
+    with connect_with_scratch(shared_cluster, tmp_path, 0.4) as client:
+        series = open_archive(tmp_path).rechunk(SERIES_CHUNKS).map_blocks(add_noise_to_one_tile, dtype=float)
+        if client.session.is_predicting:
+            series = series.map_blocks(np.negative, dtype=float)
+        assert np.count_nonzero(np.asarray(series) - VALUES) == 24 * 4 * 5
 
 
 def test_dropped_array_is_deleted_before_the_next_is_written(client, tmp_path, monkeypatch):

@@ -6,12 +6,9 @@ import numpy as np
 import psutil
 import pytest
 import zarr
-from scipy import stats
 
 import reorder as ro
 from reorder.driver.runahead import controller, predictor
-from tests.capacity_support import SERIES_CHUNKS, VALUES, open_archive
-from tests.scratch_support import connect_with_scratch
 
 MEMORY_LIMIT = 256 << 20
 
@@ -25,19 +22,6 @@ def extend_lookahead(monkeypatch):
 def get_peak_bytes(process):
     status = Path(f"/proc/{process.pid}/status").read_text()
     return int(status.partition("VmHWM:")[2].split()[0]) << 10
-
-
-@pytest.mark.xfail(strict=True, raises=ro.RecomputationError, reason="the result keeps only its digests")
-def test_result_that_varies_undetectably_survives_a_mispredicted_drop(shared_cluster, tmp_path):
-    def add_noise_to_one_tile(tile, block_id):
-        """SciPy draws the random numbers, so this function names no source of them."""
-        return tile + (stats.uniform.random_state.rand() if block_id == (0, 3, 2) else 0)
-
-    with connect_with_scratch(shared_cluster, tmp_path, 0.4) as client:
-        series = open_archive(tmp_path).rechunk(SERIES_CHUNKS).map_blocks(add_noise_to_one_tile, dtype=float)
-        if client.session.is_predicting:
-            series = series.map_blocks(np.negative, dtype=float)
-        assert np.count_nonzero(np.asarray(series) - VALUES) == 24 * 4 * 5
 
 
 @pytest.mark.long

@@ -1,5 +1,6 @@
 """The position that a node derives from its directory."""
 
+import os
 import shutil
 from contextlib import closing, nullcontext
 from pathlib import Path
@@ -111,3 +112,15 @@ def test_segments_of_one_block_must_have_equal_contents(tmp_path, key, contents,
     Path(create_segment_path(tmp_path, key)).touch()  # A torn file has no checksum.
     with pytest.raises(ClusterError, match="different contents") if is_refused else nullcontext():
         assert DiskIdentity(tmp_path, "node-0").load_position() == HistoryPosition(0, 5, 0)
+
+
+def test_backup_by_hard_links_keeps_its_position(tmp_path):
+    with StoreHarness(tmp_path / "original") as harness:
+        write_segments(harness)
+        identity = DiskIdentity(harness.directory, "node-0")
+        identity.record_position(HistoryPosition(7, 5, 1), "original", harness.store)
+        harness.call(harness.store._writer.submit, lambda: None)
+        shutil.copytree(harness.directory, tmp_path / "backup", copy_function=os.link)
+        identity.record_position(HistoryPosition(8, 6, 2), "original", harness.store)
+    assert DiskIdentity(tmp_path / "backup", "node-0").load_position() == HistoryPosition(7, 5, 1)
+    assert DiskIdentity(tmp_path / "original", "node-0").load_position() == HistoryPosition(8, 6, 2)

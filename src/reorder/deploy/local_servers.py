@@ -10,7 +10,7 @@ from collections.abc import Callable
 from reorder.coordinator.admin import get_status
 from reorder.coordinator.config import MAX_COORDINATOR_COUNT, ClusterSettings
 from reorder.deploy.addresses import get_bind_host
-from reorder.deploy.directories import CONNECTION_FILE_NAME, sync_existing_file
+from reorder.deploy.directories import CLUSTER_ID_FILE_NAME, CONNECTION_FILE_NAME, sync_existing_file
 from reorder.deploy.host import start_coordinator
 from reorder.deploy.launcher import Launcher
 from reorder.deploy.resources import NodeResources, get_memory_domain
@@ -113,7 +113,7 @@ class LocalServers:
                 f"nodes={node_count}, but data_directory={directory} has the data of {previous_count} nodes"
             )
         path = directory / CONNECTION_FILE_NAME
-        if os.path.exists(path):
+        if CONNECTION_FILE_NAME in os.listdir(directory):  # os.path.exists would hide an error.
             connection = read_connection_file(path)
             sync_existing_file(path)
             for host, port in map(parse_address, connection.coordinators):
@@ -124,6 +124,11 @@ class LocalServers:
                     )
                 self._launcher.reserve_port(self._bind_host, port)
             return connection
+        if any(directory.glob(f"*/{CLUSTER_ID_FILE_NAME}")):
+            raise ClusterError(
+                f"data_directory={directory} has a cluster, but not its key {CONNECTION_FILE_NAME}; "
+                "restore that file, or use an empty directory"
+            )
         ports = [self._launcher.reserve_port(self._bind_host) for _ in COORDINATOR_NAMES]
         addresses = [format_address(self._advertised_host, port) for port in ports]
         connection = ConnectionInfo(addresses, Credentials.generate())

@@ -242,8 +242,8 @@ class UserTaskMonitor:
         finally:
             if has_used_entropy := self._process_state.take_entropy_use():  # A generator's seed was None.
                 self.properties |= TaskProperties.IRREPRODUCIBLE
-        if has_used_entropy and is_complete and stage.digested and not on_failure:
-            context.run(self._check_repeatable, stage, run, kernel)
+        if has_used_entropy and stage.digested and not on_failure:
+            context.run(self._check_drawn_tiles, stage, run, kernel, is_complete)
         return is_complete
 
     def _run_and_classify(
@@ -279,7 +279,10 @@ class UserTaskMonitor:
             if checks_streams or (checks_state and len(data) < MAX_COMPARED_KERNEL_BYTES):
                 initial_state = self._capture_state(kernel, manifest)
             checks_repetition = bool(stage.digested) and _needs_repetition_check(stage, run)
-            if stage.digested and not (checks_repetition or is_sampled):
+            may_draw = bool(
+                stage.digested and not run.has_known_digests and (manifest.can_vary or manifest.packages)
+            )
+            if stage.digested and not (checks_repetition or is_sampled or may_draw):
                 run.forbid_rerun()
             start = time.perf_counter()
             is_complete = run.run_kernel(kernel, on_failure)
@@ -288,6 +291,8 @@ class UserTaskMonitor:
             is_cheap = tile_seconds < RERUN_SECONDS or RERUN_FRACTION * run.tile_count >= 1
             if on_failure or not (is_complete or run.get_current_tile() != run.first_tile):
                 return is_complete
+            if may_draw and (self._process_state.has_drawn() or self._process_state.has_used_entropy):
+                self._check_drawn_tiles(stage, run, kernel, is_complete)
             if not is_complete:
                 is_cheap = False
             elif stage.digested:
@@ -367,6 +372,15 @@ class UserTaskMonitor:
         assert stage.kernel is not None
         if not check_rerun(get_function_record(stage.kernel.get_digest()), run, kernel, self._capture):
             raise make_refusal(stage, "is irreproducible: it gave two different results for one tile")
+
+    def _check_drawn_tiles(self, stage: Stage, run: BlockRun, kernel: Any, is_complete: bool) -> None:
+        """A tile has used a global generator or entropy, but may have seeded it or ignored the numbers."""
+        with self._capture.discard_output():
+            if not run.has_known_digests and not run.repeats_digests(kernel, is_complete):
+                raise make_refusal(
+                    stage,
+                    "is irreproducible: it drew random numbers, and gave two different results for one tile",
+                )
 
     def _check_file_reads(self, accesses: FileAccesses, manifest: CodeManifest, has_returned: bool) -> None:
         accesses.read_paths |= self._cached_files.find_reachable_paths(manifest)

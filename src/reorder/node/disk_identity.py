@@ -2,6 +2,7 @@
 
 import logging
 import os
+import secrets
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -9,7 +10,7 @@ from pathlib import Path
 
 from msgspec import DecodeError, Struct, json
 
-from reorder.durability import check_ownership
+from reorder.durability import check_ownership, sync_path
 from reorder.errors import ClusterError
 from reorder.protocol.cluster import HistoryPosition
 from reorder.protocol.coordination import ORIGINAL_HISTORY_ID
@@ -55,9 +56,18 @@ def _read_content(directory: Path, last_epoch: int) -> _Content | None:
 def _write_content(directory: Path, content: _Content, is_durable: bool) -> None:
     flags = os.O_WRONLY | os.O_CREAT | (os.O_SYNC if is_durable else 0)
     for name in IDENTITY_FILE_NAMES:
-        with open(os.open(directory / name, flags, 0o600), "wb") as file:
+        path = directory / name
+        is_linked = (
+            path.exists() and path.stat().st_nlink > 1
+        )  # A backup by hard links must keep its content.
+        new_path = path.with_name(f"{name}.{secrets.token_hex(8)}") if is_linked else path
+        with open(os.open(new_path, flags | (os.O_SYNC * is_linked), 0o600), "wb") as file:
             check_ownership()
             file.write(json.encode(content).ljust(_FILE_BYTES))
+        if is_linked:
+            check_ownership()
+            new_path.replace(path)
+            sync_path(directory)
 
 
 def _list_token_files(directory: Path) -> dict[int, Path]:

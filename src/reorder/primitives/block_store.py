@@ -7,6 +7,7 @@ import errno
 import os
 import secrets
 import shutil
+import socket
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -108,6 +109,12 @@ class BlockStore(ABC):
     def delete_prefix(self, prefix: str) -> None:
         self.delete_objects([f"{prefix}/{key}" for key in self.list_objects(prefix)])
 
+    def create_prefix(self, prefix: str) -> None:  # noqa: B027
+        """Create the directory of prefix, for check_prefix."""
+
+    def check_prefix(self, prefix: str) -> None:  # noqa: B027
+        """Raise FileNotFoundError if this host does not see the result of create_prefix."""
+
     def sync_prefix(self, prefix: str) -> None:  # noqa: B027
         """Make the directory of prefix and its ancestors survive a power loss, whoever has created them."""
 
@@ -127,6 +134,22 @@ class DirectoryBlockStore(BlockStore):
     def pack_payload(self, value: object) -> Payload:
         return pack_importable(value)
 
+    def _create_directory(self, directory: str) -> None:
+        if not os.path.isdir(directory):
+            create_private_directory(Path(directory if self.is_private else self.url))
+            os.makedirs(directory, exist_ok=True)
+            sync_ancestors(directory)
+
+    def create_prefix(self, prefix: str) -> None:
+        self._create_directory(self.get_url(prefix))
+
+    def check_prefix(self, prefix: str) -> None:
+        try:
+            self._read_path(prefix, os.stat)
+        except FileNotFoundError:
+            message = f"host {socket.gethostname()} lacks the client's directory; every node must share it"
+            raise FileNotFoundError(errno.ENOENT, message, self.get_url(prefix)) from None
+
     @contextmanager
     def _write_temporary_file(
         self, path: str, buffers: Iterable[Buffer], sync: bool, header: Buffer = b""
@@ -134,10 +157,7 @@ class DirectoryBlockStore(BlockStore):
         """The block gives the file the name path."""
         directory, temporary_path = os.path.dirname(path), f"{path}.{secrets.token_hex(8)}{TEMPORARY_SUFFIX}"
         try:
-            if not os.path.isdir(directory):
-                create_private_directory(Path(directory if self.is_private else self.url))
-                os.makedirs(directory, exist_ok=True)
-                sync_ancestors(directory)
+            self._create_directory(directory)
             with open(temporary_path, "xb", buffering=WRITE_BUFFER_BYTES) as file:
                 file.seek(len(header))
                 file.writelines(buffers)

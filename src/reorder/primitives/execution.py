@@ -439,6 +439,21 @@ class BlockRun:
                 self._progress[CURRENT_TILE] = current_tile
         return first_results, new_results
 
+    def repeats_digests(self, kernel: Any, is_complete: bool) -> bool:
+        """After a run of a stage that keeps digests, return whether each finished tile repeats its digest."""
+        assert self._inputs is not None and self._can_rerun
+        caller, stop_tile = _make_caller(self._stage, self._reader, kernel), self.get_current_tile()
+        columns, targets = self._split_block(self._inputs, caller.unused_count)
+        for tile, tile_range in iterate_tiles(self._stage, self._tile_ranges):
+            self._progress[CURRENT_TILE] = tile
+            if not is_complete and tile == stop_tile:
+                break
+            digest = np.zeros_like(expected_digest := next(targets[0]))
+            caller.compute_box(tile_range, [next(column) for column in columns], [digest])
+            if digest != expected_digest:
+                return False
+        return True
+
     def _locate_failures(
         self, caller: _KernelCaller, error: Exception, on_failure: FailureHandler | None
     ) -> bool:

@@ -130,6 +130,7 @@ class ScratchArray:
         encoder = _ObjectEncoder(key, self.layout.list_segments(object_index), values, choose_codec(url))
         start_time = time.perf_counter()
         try:
+            self.store.check_prefix(self.prefix.rpartition("/")[0])  # Its file system may not be mounted.
             is_created = self.store.create_object_with_header(key, encoder.table, encoder)
         except Exception as error:
             is_full = isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)

@@ -146,6 +146,10 @@ class ProcessState:
         self._original_variables.clear()
         return is_irreproducible
 
+    @property
+    def has_used_entropy(self) -> bool:
+        return self._has_used_entropy
+
     def has_drawn(self) -> bool:
         """Return whether the running task has used a global generator."""
         numpy_states = (np.random.get_state(), self._numpy_replica.get_state())

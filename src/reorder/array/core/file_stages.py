@@ -10,7 +10,6 @@ from reorder.array.core.lazy_results import count_output_bytes
 from reorder.array.core.lowering import create_array
 from reorder.array.core.recomputed_results import Retention, add_digest_stage, choose_retention
 from reorder.array.core.scratch_results import (
-    can_retry_in_scratch,
     export_unfit_result,
     should_forward_spilled_result,
     should_prefer_scratch,
@@ -48,9 +47,7 @@ def launch_stage(
                 plan = plan_stage(launch)
                 if retention is None:
                     retention = _choose_retention(launch, kernel, plan)
-                    can_store_instead = retention is Retention.DIGESTS_IF_POSSIBLE or (
-                        retention is Retention.DIGESTS and can_retry_in_scratch(launch)
-                    )
+                    can_store_instead = retention is Retention.DIGESTS_IF_POSSIBLE
                 return _add_stage(launch, plan, kernel, retention, stage_options)
         except NotForwardedError:
             retention, can_store_instead = Retention.VALUES, False

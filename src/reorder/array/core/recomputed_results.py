@@ -10,11 +10,11 @@ from typing import Any, cast
 from reorder.array.core.lazy_results import make_blockwise
 from reorder.array.core.lowering import pack_kernel
 from reorder.array.core.redistribution import get_policy
+from reorder.array.core.scratch_results import is_proved_reproducible
 from reorder.driver.call_site import capture_caller_state
-from reorder.driver.frontend.result_cache import WORKING_SET_FACTOR
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch, OutputSpec
-from reorder.primitives.expressions import Blockwise, has_rechunk, has_source
+from reorder.primitives.expressions import Blockwise, has_source
 from reorder.primitives.payload import Payload
 from reorder.primitives.recomputation import (
     DIGEST_DTYPE,
@@ -51,13 +51,10 @@ def choose_retention(
     """Decide for results of nbytes. This may wait until earlier launches have freed their storage."""
     session = cast(Session, launch.session)
     manifest = kernel.get_manifest()
-    prefers_cache = any(has_rechunk(item.expression) for item in operands) and not (
-        # After an eviction, such a function could return other values, and the result would be lost.
-        manifest and manifest.can_differ_on_rerun
-    )
-    # A loop of larger results would commit each one, and so copy it, in order to free the one before.
-    max_fraction = 1 / WORKING_SET_FACTOR if prefers_cache else MAX_STORED_FRACTION
-    if nbytes <= max_fraction * session.get_free_bytes():
+    if nbytes <= MAX_STORED_FRACTION * session.get_free_bytes():
+        return Retention.VALUES
+    is_forwarded = session.queue.is_predicting or session.forwarder.exported_origin is launch.origin
+    if session.scratch.is_enabled and not is_forwarded:
         return Retention.VALUES
     if nbytes < MIN_RESULT_DIGESTS * DIGEST_DTYPE.itemsize * count_tiles(tiles):
         return Retention.VALUES
@@ -66,7 +63,7 @@ def choose_retention(
         launch.refusal_reason = f"The function {cause}, so {UNREPEATABLE_ADVICE}"
         return Retention.VALUES
     # An expression would keep stored operands alive, which x = f(x) frees.
-    fraction = max_fraction if any(has_source(item.expression) for item in operands) else 1
+    fraction = MAX_STORED_FRACTION if any(has_source(item.expression) for item in operands) else 1
     if not session.forwarder.awaits_consumer and session.admission.reclaim_storage(int(nbytes / fraction)):
         return Retention.VALUES
     if nbytes > session.get_free_bytes():
@@ -96,7 +93,7 @@ def add_digest_stage(
     (digests,) = launch.add_stage(loop, kernel, operands, [spec], **{**stage_options, "per_tile": True})
     stage = launch.stages[-1]
     stage.digested = tuple([Output(make_placeholder(shape, dtype), axes) for shape, dtype, axes in outputs])
-    if not ((manifest := kernel.get_manifest()) and manifest.can_differ_on_rerun):
+    if is_proved_reproducible(kernel, operands):
         cast(Session, launch.session).forwarder.deterministic_digests.append(stage.outputs[0].version)
     caller = capture_caller_state(launch.module_name, launch.origin.lineno, launch.session)
     encoded_call = encode_call(stage, caller.make_environment(stage, get_working_directory()))

@@ -1,4 +1,4 @@
-"""Decides which results go to scratch: those that fit neither as a stored array nor as one cached copy."""
+"""Decides which results go to scratch: those that do not fit as a stored array."""
 
 from collections.abc import Container, Sequence
 from typing import cast
@@ -20,10 +20,7 @@ def _get_session(launch: Launch) -> Session:
 
 def should_prefer_scratch(launch: Launch, nbytes: int) -> bool:
     """Return whether a function's result of nbytes should go to scratch instead of being computed again."""
-    session = _get_session(launch)
-    if not session.scratch.is_enabled or get_policy(launch).can_store(nbytes):
-        return False
-    return not session.scratch.can_cache(nbytes)
+    return _get_session(launch).scratch.is_enabled and not get_policy(launch).can_store(nbytes)
 
 
 def should_forward_spilled_result(launch: Launch, nbytes: int) -> bool:
@@ -34,8 +31,18 @@ def should_forward_spilled_result(launch: Launch, nbytes: int) -> bool:
     )
 
 
+def is_proved_reproducible(kernel: Payload, operands: Sequence[Operand]) -> bool:
+    """Return whether kernel is built in, or consists only of operations that purity.is_stateless allows."""
+    if (manifest := kernel.get_manifest()) is None:
+        return True
+    has_objects = any(operand.expression.dtype.hasobject for operand in operands)
+    return manifest.is_stateless and not (
+        has_objects or manifest.is_irreproducible or manifest.can_differ_on_rerun
+    )
+
+
 def _has_external_dependency(expression: Expression, deterministic_digests: Container[Version]) -> bool:
-    """Return whether expression reads a source outside scratch, or runs a function that may read a file."""
+    """Return whether expression reads a source outside scratch, or runs a function that may vary."""
     return any(
         (type(node) is Source and not node.scratch_name)
         or (is_recomputed(node) and get_digest_version(node) not in deterministic_digests)
@@ -49,21 +56,16 @@ def try_forwarding(launch: Launch, kernel: Payload, operands: Sequence[Operand])
     Unless it does, leaving its `with` block raises NotForwardedError. If the drop of its result has been
     mispredicted, kernel runs again on operands, so neither may depend on data that the program can change.
     """
-    session, manifest = _get_session(launch), kernel.get_manifest()
+    session = _get_session(launch)
     if session.mode != "precise" or session.runahead is None or launch.properties.has_side_effects:
         return False
-    if manifest and (manifest.is_irreproducible or manifest.can_differ_on_rerun):
+    if not is_proved_reproducible(kernel, operands):
         return False
     digests = session.forwarder.deterministic_digests
     if any(_has_external_dependency(operand.expression, digests) for operand in operands):
         return False
     session.forwarder.exported_origin = launch.origin
     return True
-
-
-def can_retry_in_scratch(launch: Launch) -> bool:
-    """In deferred mode, an error that reaches the line of launch belongs to an earlier one."""
-    return _get_session(launch).scratch.is_enabled and launch.session.mode == "precise"
 
 
 def export_unfit_result(launch: Launch) -> bool:

@@ -122,7 +122,7 @@ class Forwarder:
         self.exported_origin: Origin | None = None
         """Of a producer whose values belong in scratch or on disks, unless only later producers read them."""
         self.deterministic_digests: deque[Version] = deque(maxlen=MAX_DETERMINISTIC_DIGESTS)
-        """Of recent producers that use no file, clock or random numbers. Any other one is assumed to."""
+        """Of recent producers that are proved to be reproducible."""
         self.forwarded_count = 0
 
     @property

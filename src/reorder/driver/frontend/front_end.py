@@ -313,9 +313,9 @@ class FrontEnd:
         unplanned, writes = copy_launch(launch), launch.writes
         planner = PassPlanner(launch, buffer_bytes, self.allocate_temporary_serial)
         planner.rewrite_launch()
-        if may_use_cache and launch.writes is writes:
+        if may_use_cache and (launch.writes is writes or planner.divide_last_stage(unplanned)):
             launch.cache_plan = self.result_cache.plan_launch(
-                unplanned, caller, buffer_bytes, planner.stage_indices
+                unplanned, caller, buffer_bytes, planner.stage_indices, result_bytes
             )
         return bool(shared_bytes)
 

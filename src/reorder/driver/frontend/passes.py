@@ -120,6 +120,8 @@ class PassPlanner:
         self._allocate_serial = allocate_serial
         self._barrier: Operand | None = None
         self._joined: dict[Version, Expression] = {}
+        self._last_passes: list[Stage] = []
+        """Of the latest stage that was divided, with its own operands in place of buffers."""
 
     def rewrite_launch(self) -> None:
         launch = self._launch
@@ -142,6 +144,22 @@ class PassPlanner:
                 (register, value.replace_expression(self.replace_joined(value.expression)))
                 for register, value in launch.writes
             ]
+
+    def divide_last_stage(self, launch: Launch) -> bool:
+        """Make launch, a copy from before rewrite_launch, write the same versions without any buffer.
+
+        Return False unless the passes of its last stage are all that separates their results.
+        """
+        stage, index = launch.stages[-1], len(launch.stages) - 1
+        if self._joined.keys() != {output.version for output in stage.outputs}:
+            return False
+        reported = launch.reported_operands.get(index) or stage.operands
+        launch.stages[index:] = [replace(item) for item in self._last_passes]
+        launch.reported_operands = launch.reported_operands | dict.fromkeys(
+            range(index, len(launch.stages)), reported
+        )
+        launch.writes, launch.regrouped_stage = self._launch.writes, None
+        return True
 
     def _should_join(self, stage: Stage, version: Version) -> bool:
         return len(stage.outputs) * version.nbytes > self._buffer_bytes or version in self._cached_versions
@@ -169,14 +187,16 @@ class PassPlanner:
         reported = reported or stage.operands
         keeps_buffers = is_last and len(boxes) == 1
         marked = self._add_marker(stage) if _is_sink(stage) and not keeps_buffers else stage
-        parts = []
+        parts, passes = [], []
         for box in boxes:
             operands, buffers = self._add_buffers(stage, shared, box, inner_budget)
             part = marked if len(boxes) == 1 else self._restrict_stage(marked, box, can_regroup)
+            passes.append(part)
             results = self._append_stage(replace(part, operands=operands), reported, is_buffer)
             parts.append(results[len(marked.outputs) - len(stage.outputs) :])
             if not keeps_buffers:
                 self._release_buffers(part.outputs[0].version, buffers)
+        self._last_passes = passes
         return [
             _join_passes(
                 [(box, part[index]) for box, part in zip(boxes, parts, strict=True)], _get_spec(output)

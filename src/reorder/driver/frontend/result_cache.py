@@ -150,11 +150,17 @@ class ResultCache:
         return max(spare_bytes, int((1 - USABLE_FRACTION) * free_bytes))
 
     def plan_launch(
-        self, launch: Launch, caller: CallerState, buffer_bytes: int, stage_indices: Sequence[int]
+        self,
+        launch: Launch,
+        caller: CallerState,
+        buffer_bytes: int,
+        stage_indices: Sequence[int],
+        result_bytes: int,
     ) -> CachePlan | None:
         """Return the plan that uses the cache, if there is one. launch is from copy_launch, and is changed.
 
-        buffer_bytes and stage_indices are those of the PassPlanner of the ordinary plan.
+        buffer_bytes and stage_indices are those of the PassPlanner of the ordinary plan. launch stores
+        result_bytes.
         """
         session, queue = self._session, self._session.queue
         items = {key: item for key, item in self._items.items() if item.result.is_readable}
@@ -169,8 +175,11 @@ class ResultCache:
             self._items = items
         replica_count, free_bytes = queue.channel.limits.replica_count, session.get_free_bytes()
         cache_bytes = self.get_capacity_bytes()
-        cache_bytes -= max(WORKING_BYTES_FACTOR, replica_count) * count_peak_bytes(launch.stages)
-        budget = StorageBudget(cache_bytes, buffer_bytes, free_bytes // WORKING_SET_FACTOR)
+        factor = max(WORKING_BYTES_FACTOR, replica_count)
+        cache_bytes -= factor * count_peak_bytes(launch.stages)
+        # A large stored result has no backup before it retires, so its inputs can use that storage.
+        backup_bytes = (factor - 1) * result_bytes if WORKING_SET_FACTOR * result_bytes > free_bytes else 0
+        budget = StorageBudget(cache_bytes + backup_bytes, buffer_bytes, free_bytes // WORKING_SET_FACTOR)
         planner = CachePlanner(
             launch, items, budget, session.allocate_temporary_serial, queue.channel.view, self._history
         )
@@ -180,6 +189,11 @@ class ResultCache:
         nbytes = _count_working_bytes(launch.stages, used_items)
         if view := queue.channel.view:
             nbytes += _count_copied_bytes(view, launch.stages, used_items) // WORKING_BYTES_FACTOR
+        consumed_items, saved_bytes = planner.consumed, planner.saved_bytes
+        used_bytes = sum(item.result.nbytes for item in used_items) + factor * nbytes - saved_bytes
+        excess_bytes = used_bytes - self.get_capacity_bytes()
+        if backup_bytes and excess_bytes > 0:
+            consumed_items, saved_bytes = used_items, saved_bytes + min(backup_bytes, excess_bytes)
         ends = {index: end for end, index in enumerate(stage_indices, 1)}
         self._add_items(planner.fills)
         return CachePlan(
@@ -188,9 +202,9 @@ class ResultCache:
             [item.result for item in planner.reads],
             [item.result for item in planner.fills],
             {item.values: item.get_original() for item in planner.reads},
-            [ends[index] for index in planner.stage_indices],
-            [item.result for item in planner.consumed],
-            planner.saved_bytes,
+            [ends.get(index, len(stage_indices)) for index in planner.stage_indices],
+            [item.result for item in consumed_items],
+            saved_bytes,
         )
 
     def _add_items(self, items: Sequence[CacheItem]) -> None:

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 
 from reorder.driver.core.requests import SyncLevel
 from reorder.driver.frontend.batch import count_bytes_per_copy
@@ -77,6 +78,8 @@ class ScratchSpace:
     def create_array(self, layout: ScratchLayout, dtype_code: str) -> tuple[ScratchArray, Source]:
         """Return the writer of a new array, and the expression that reads it."""
         assert self._store is not None and self._collector is not None
+        with suppress(OSError):  # The tasks then raise ScratchError, as for any write.
+            self._store.create_prefix(self._prefix)  # A purge may have removed it.
         name = self._collector.create_name()
         array = ScratchArray(self._store, f"{self._prefix}/{name}", layout, dtype_code)
         # An intermediate level of a shuffle has no faces, and is read in fragments.
