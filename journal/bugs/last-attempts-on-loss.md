@@ -73,8 +73,8 @@ alive, and a refusal would break the script of release 0.4.
 ## The checkpoint during a launch
 
 A subprocess of the client now reads the files of a reference, so no library runs beside the program's thread. Its digests are pinned like a task's.
-A source with the user's code, and any source of a client with a setup function, still wait for the nodes: a plain process would import the
-module without the client's globals, and could write other values.
+A plain process would import the user's module without the client's globals, and could write other values. So this one loads the captured
+modules and runs the setup functions, as an executor does (`test_reference_is_written_with_the_captured_engine_and_the_setups_during_a_launch`).
 
 The client's link limits the rest. Neither of these was built:
 

@@ -9,7 +9,7 @@
 | The controller, as a second driver | The coordinators admit one driver. A second would need its own epochs, cuts and memory accounting |
 | A thread of the client alone | A launch holds the session's lock. After `publish(); long_launch()`, the result would wait for hours |
 | `publish` alone | A value that is published within the interval would never be written from an idle notebook |
-| Both, and a standby process while no client is attached | Chosen. All three run one class |
+| Both, and a standby process while no client is attached | Chosen. All three write through one class |
 
 A value that is published within the interval, and followed at once by a launch of several intervals, used to wait for that launch.
 
@@ -24,7 +24,8 @@ The client's write does not restart the interval. Otherwise a loop of launches s
 - The thread must not receive the program's errors. It waits for the commit without rolling back, and gives up if a failure is pending. Only
   near the deadline does it roll back, and it then leaves the error for the program's next call.
 - The checkpoint's launches have their own fault history, because a fault there would release the arrays of the program's latest fault.
-- The standby's attachment would displace a suspended client, so it then waits for the deadline. A client that it delays tries again.
+
+[The second design](checkpoint-obligations.md) has the standby, the ends of a cluster and the failures.
 
 ## What has changed
 
@@ -32,13 +33,12 @@ A digest of each published description is compared with a record in the store. V
 after a restore, as version ids do. The record also says that a cluster has resumed. Without it, a second client would take a cluster whose names
 were all unpublished for a fresh one. A wrong inequality costs one incremental checkpoint.
 
-A marker object, and no manifest field, says which checkpoints are automatic. The format stays at version 1, and a crash before the marker
-leaves a checkpoint that is kept.
+A marker object says which checkpoints are automatic. The manifest names its writer too, because a fence must be atomic with the manifest.
 
 ## After a loss
 
-A name whose digest equals the recorded one is published again as a reference to the checkpoint. The values are equal, so the trigger may be a
-guess: a shard without any former holder, or a `DataLostError`. Arrays that the program holds are [refilled](refill.md).
+At first, every name whose digest equalled the recorded one was published again as a reference, on the guess that this does no harm. It
+[freed intact durable copies](../bugs/checkpoint-replaced-intact-names.md). Now lost blocks are [refilled](refill.md), and only a name that a read shows to be lost is resumed.
 
 ## Measurements
 
