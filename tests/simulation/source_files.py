@@ -7,12 +7,13 @@ from typing import ClassVar
 import numpy as np
 
 from reorder.errors import SourceChangedError
+from reorder.files.source_protocol import VersionedSource
 
 SOURCE_PATHS = ("/simulated/first", "/simulated/second")
 
 
 @dataclass(frozen=True)
-class SimulatedSource:
+class SimulatedSource(VersionedSource):
     """One generation of a fingerprinted file."""
 
     generations: ClassVar[Counter] = Counter()
@@ -21,6 +22,10 @@ class SimulatedSource:
     path: str
     generation: int
     size: int
+
+    @property
+    def paths(self):
+        return (self.path,)
 
     def make_values(self):
         factor = 1000 * SOURCE_PATHS.index(self.path) + 7 * self.generation + 11
