@@ -15,6 +15,7 @@ import pytest
 
 from reorder.files.owners import LOCK_IDLE_TIMEOUT
 from reorder.files.posix import publication, renames, staging
+from reorder.files.posix.filesystem import copy_permissions
 from reorder.files.posix.staging import StagedFileWriter, begin_attempt, wait_for_publications
 from reorder.primitives.block_store import DirectoryBlockStore
 from tests.unit.test_staging import (
@@ -277,6 +278,16 @@ def test_late_task_with_cached_directory_handles_cannot_reach_the_target(tmp_pat
         finally:
             list(map(os.close, handles))
     assert read_files(tmp_path / "store") == {"0": "new"}
+
+
+def test_access_control_list_survives_a_chmod_that_rewrites_it(target, monkeypatch):
+    source, destination = str(target / "t/c/0"), str(target / "t/c/1")
+    lists = {source: b"entries"}
+    monkeypatch.setattr(os, "getxattr", lambda path, name: lists[path])
+    monkeypatch.setattr(os, "setxattr", lambda path, name, value: lists.update({path: value}))
+    monkeypatch.setattr(os, "chmod", lambda path, mode: lists.update({path: b"from the mode"}))
+    copy_permissions(source, destination)
+    assert lists[destination] == b"entries"
 
 
 def set_quota_project(monkeypatch, root):

@@ -1,5 +1,7 @@
 """Detects the changes of other writers that the values read through an OverlayStore do not show."""
 
+import warnings
+from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
@@ -10,12 +12,16 @@ from typing import Any
 
 import zarr
 from zarr.abc.store import Store
+from zarr.api import asynchronous
+from zarr.core.buffer import default_buffer_prototype
+from zarr.core.group import GroupMetadata
+from zarr.storage import StorePath
 
 from reorder.errors import SourceChangedError
 from reorder.files.chunk_files import check_versions, make_conflict_error
 from reorder.files.locations import join_key
 from reorder.files.object_store.clients import make_client
-from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS, wait_for
+from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS, run_concurrently, wait_for
 from reorder.files.posix.recorded_files import RecordedFiles, read_file_versions
 from reorder.files.posix.snapshots import DirectorySnapshot
 from reorder.files.zarr_keys import is_metadata_key
@@ -76,27 +82,42 @@ class StagedDimensions:
         return None
 
 
-def list_replaced_chunk_keys(store: OverlayStore) -> list[str]:
-    """Return the keys of all chunk files of the arrays that replace something, staged or not."""
-    keys: list[str] = []
-    for path in {key.rpartition("/")[0] for key in store.changed_keys if is_metadata_key(key)}:
-        if store.is_replaced(path) and (array := _open_array(store, path)) is not None:
-            layout = get_layout(array)
-            if prod(counts := count_cells(layout.shape, layout.file_shape)) <= MAX_ENUMERATED_FILE_COUNT:
-                positions = product(*map(range, counts))
-                keys += (join_key(path, layout.key_format.format(*position)) for position in positions)
+def list_replaced_keys(store: OverlayStore, target: Store, listed_keys: Collection[str]) -> set[str]:
+    """Return the keys that the replaced nodes of target can have, by their metadata instead of a listing.
+
+    The nodes are those in listed_keys, in consolidated metadata, and those that the write creates again.
+    """
+    metadata_keys = filter(is_metadata_key, {*listed_keys, *store.changed_keys})
+    paths = set(filter(store.is_replaced, (key.rpartition("/")[0] for key in metadata_keys)))
+    documents: dict[str, Any] = {}
+
+    async def read_metadata(path: str) -> None:
+        # A node that cannot be decoded may still be replaced.
+        with suppress(FileNotFoundError, AttributeError, KeyError, TypeError, ValueError):
+            documents[path] = metadata = (await asynchronous.open(store=target, path=path, mode="r")).metadata
+            if consolidated := getattr(metadata, "consolidated_metadata", None):
+                for name, member in consolidated.flattened_metadata.items():
+                    documents.setdefault(join_key(path, name), member)
+
+    keys: set[str] = set()
+    with warnings.catch_warnings(action="ignore"):
+        wait_for(run_concurrently(read_metadata, paths))
+        for path, metadata in documents.items():
+            keys.update(join_key(path, name) for name in metadata.to_buffer_dict(default_buffer_prototype()))
+            if not isinstance(metadata, GroupMetadata) and all(metadata.shape):
+                layout = get_layout(zarr.Array(zarr.AsyncArray(metadata, StorePath(target, path))))
+                if prod(counts := count_cells(layout.shape, layout.file_shape)) <= MAX_ENUMERATED_FILE_COUNT:
+                    positions = product(*map(range, counts))
+                    keys.update(join_key(path, layout.key_format.format(*position)) for position in positions)
     return keys
-
-
-def _open_array(store: Store, path: str) -> zarr.Array[Any] | None:
-    with suppress(FileNotFoundError, NotADirectoryError, ValueError):
-        return zarr.open_array(store, path=path, mode="r")
-    return None
 
 
 def _read_sizes(store: Store, path: str) -> dict[str, int]:
     """Return the length of each named dimension. Anything but an array has none."""
-    if (array := _open_array(store, path)) is None:
-        return {}
-    names: Any = getattr(array.metadata, "dimension_names", None) or array.attrs.get("_ARRAY_DIMENSIONS", ())
-    return {name: size for name, size in zip(names, array.shape, strict=False) if name}
+    with suppress(FileNotFoundError, NotADirectoryError, ValueError):
+        array = zarr.open_array(store, path=path, mode="r")
+        names: Any = getattr(array.metadata, "dimension_names", None) or array.attrs.get(
+            "_ARRAY_DIMENSIONS", ()
+        )
+        return {name: size for name, size in zip(names, array.shape, strict=False) if name}
+    return {}

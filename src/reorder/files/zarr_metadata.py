@@ -1,5 +1,6 @@
 """Derives the layout of an array from its metadata. zarr-python handles the uncommon codecs."""
 
+import copy
 import json
 import warnings
 from contextlib import suppress
@@ -27,6 +28,7 @@ from reorder.files.zarr_layout import (
     get_selection_slices,
 )
 from reorder.protocol.grid import Grid, Region, encode_chunks, make_full_region, make_regular_chunks
+from reorder.user_code.user_modules import is_user_code
 
 _BLOSC_SHUFFLES = {"noshuffle": 0, "shuffle": 1, "bitshuffle": 2}
 _BYTE_COMPRESSORS = (
@@ -42,6 +44,32 @@ _BYTE_COMPRESSORS = (
 """Any other compressor of Zarr 2, such as ZFP, may need the dtype and shape of a chunk."""
 
 
+class _PickledShards(NamedTuple):
+    """Is unpickled as codec. Its own pickle has only the names of the inner codecs, which nodes may lack."""
+
+    codec: ShardingCodec
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        options = {
+            name: getattr(self.codec, name) for name in ("chunk_shape", "index_codecs", "index_location")
+        }
+        return _create_sharding_codec, ({**options, "codecs": _wrap_shards(self.codec.codecs)},)
+
+
+def _create_sharding_codec(options: dict[str, Any]) -> ShardingCodec:
+    return ShardingCodec(**options)
+
+
+def _wrap_shards(codecs: tuple[Any, ...]) -> tuple[Any, ...]:
+    return tuple(_PickledShards(item) if isinstance(item, ShardingCodec) else item for item in codecs)
+
+
+def _has_user_codec(codec: Any) -> bool:
+    if isinstance(codec, ShardingCodec):
+        return any(map(_has_user_codec, (*codec.codecs, *codec.index_codecs)))
+    return is_user_code(type(codec))
+
+
 class GeneralCodec(NamedTuple):
     """Any codec pipeline of zarr-python, applied to an in-memory array that consists of one file."""
 
@@ -50,7 +78,11 @@ class GeneralCodec(NamedTuple):
     def __reduce__(self) -> tuple[Any, ...]:
         """The Zarr format outlasts the classes of zarr-python. Only a third-party codec needs those."""
         if not all(map(_is_standard_codec, _get_codecs(self.metadata))):
-            return type(self), (self.metadata,)
+            metadata = self.metadata
+            if isinstance(metadata, ArrayV3Metadata) and any(map(_has_user_codec, metadata.codecs)):
+                # The constructor would refuse these substitutes.
+                object.__setattr__(metadata := copy.copy(metadata), "codecs", _wrap_shards(metadata.codecs))
+            return type(self), (metadata,)
         with warnings.catch_warnings(action="ignore"):
             documents = self.metadata.to_buffer_dict(default_buffer_prototype())
         return load_general_codec, (next(iter(documents.values())).to_bytes(),)

@@ -35,7 +35,7 @@ from reorder.files.posix.zarr_staging import DirectoryStagingArea, begin_directo
 from reorder.files.sessions import WriteBarrier
 from reorder.files.streaming import stream_array
 from reorder.files.task_results import Sink, run_staging_tasks
-from reorder.files.zarr_conflicts import PartlyWrittenFiles, StagedDimensions, list_replaced_chunk_keys
+from reorder.files.zarr_conflicts import PartlyWrittenFiles, StagedDimensions, list_replaced_keys
 from reorder.files.zarr_filters import find_codec_tolerance
 from reorder.files.zarr_keys import METADATA_NAMES, NODE_METADATA_NAMES
 from reorder.files.zarr_layout import ZarrLayout, iterate_cells, make_selection
@@ -241,7 +241,7 @@ class ZarrTransaction:
             forget_sources(changed_paths)
         if isinstance(area := self._area, ObjectStagingArea):
             if area.may_hide_old_objects:
-                area.replaced_chunk_keys = list_replaced_chunk_keys(self.store)
+                area.replaced_keys = list_replaced_keys(self.store, area.target, area.initial_versions)
             if self._client_writes:
                 self._write_in_client()
             # Tasks read nothing that the client stages.

@@ -123,7 +123,7 @@ def omit_from_listings(monkeypatch, key, is_omitted=lambda: True):
 
     async def list_some_objects(client, prefix):
         objects = await list_objects(client, prefix)
-        return {name: info for name, info in objects.items() if name != key or not is_omitted()}
+        return {name: info for name, info in objects.items() if not name.startswith(key) or not is_omitted()}
 
     monkeypatch.setattr(S3Client, "list_objects", list_some_objects)
 
@@ -135,6 +135,30 @@ def test_overwrite_removes_a_chunk_that_the_listing_omits(url, options, monkeypa
     omit_from_listings(monkeypatch, "t/c/1/0")
     (dataset * np.nan).to_zarr(url, mode="w", compute=not is_template, storage_options=options)
     np.testing.assert_array_equal(zarr.open_array(url, path="t", storage_options=options)[...], np.nan)
+
+
+@pytest.mark.parametrize(
+    ("prefix", "zarr_format", "consolidated"),
+    [
+        ("u/c/", 3, False),
+        ("u/", 3, True),
+        ("u/", 2, True),
+        pytest.param(
+            "u/",
+            3,
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a listing names it"),
+        ),
+    ],
+)
+def test_overwrite_removes_a_variable_that_the_listing_omits(
+    url, options, monkeypatch, prefix, zarr_format, consolidated
+):
+    target = {"store": url, "storage_options": options, "consolidated": consolidated}
+    xr.Dataset({"t": ("x", [1.0]), "u": ("x", [2.0])}).to_zarr(**target, zarr_format=zarr_format)
+    omit_from_listings(monkeypatch, prefix)
+    xr.Dataset({"t": ("x", [3.0])}).to_zarr(**target, mode="w", zarr_format=zarr_format)
+    assert not read_objects(f"{url}/u", options)
 
 
 @pytest.mark.parametrize(

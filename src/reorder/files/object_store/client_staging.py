@@ -52,7 +52,8 @@ class ClientStagingArea:
             client = StoreClient(allow_missing_nodes(self.target))
         keys = {join_key(prefix, name): info for name, info in (await client.list_objects(prefix)).items()}
         return {
-            key: await client.read_object(key) if is_metadata_key(key) else info for key, info in keys.items()
+            key: await client.read_object(key) if is_metadata_key(key) else info.version
+            for key, info in keys.items()
         }
 
     def _check_replaced(self) -> None:

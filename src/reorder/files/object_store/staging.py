@@ -92,10 +92,10 @@ class ObjectStagingArea:
         self._marker_key = f"{self._prefix}/{_MARKER_NAME}"
         self._lock = Lock(owner_name, f"{self._prefix}/staged", LOCK_FORMAT)
         self._client_keys: Collection[str] = ()
-        self._initial_versions: dict[str, str] = {}
+        self.initial_versions: dict[str, str] = {}
         """Of the objects below the replaced prefixes."""
-        self.replaced_chunk_keys: Collection[str] = ()
-        """If may_hide_old_objects, set before publish: the keys of all chunks of the replacing arrays."""
+        self.replaced_keys: Collection[str] = ()
+        """If may_hide_old_objects, set before publish: all keys that the replaced nodes can have."""
         self._parent_keys: list[str] = []
         self._is_applied = False
         self._retry_counts = count()
@@ -119,7 +119,7 @@ class ObjectStagingArea:
 
     @property
     def may_hide_old_objects(self) -> bool:
-        return bool(self._initial_versions) and not self._client.has_exact_listings
+        return bool(self.initial_versions) and not self._client.has_exact_listings
 
     async def record_versions(self, prefix: str) -> None:
         listing = self._initial_listings.get(prefix)
@@ -129,10 +129,10 @@ class ObjectStagingArea:
             versions = self._get_listed_versions(prefix, objects, metadata_keys)
         else:
             versions = await self._list_replaced([prefix])
-        self._initial_versions = versions | self._initial_versions
+        self.initial_versions = versions | self.initial_versions
 
     def create_writer(self, prefix: str) -> FileWriter:
-        if self._client.stages_uploads and not self._initial_versions:
+        if self._client.stages_uploads and not self.initial_versions:
             manifest_prefix = f"{self._prefix}/{_MANIFEST_DIRECTORY}"
             return UploadWriter(self._client, manifest_prefix, self.staged.path, prefix)
         return CopyWriter(self._client, self.staged.path, prefix)
@@ -329,9 +329,9 @@ class ObjectStagingArea:
             raise self._make_staging_error()
         # A listing may omit an object that still exists.
         old_versions |= wait_for(
-            publication.read_versions(client, self._initial_versions.keys() - old_versions)
+            publication.read_versions(client, self.initial_versions.keys() - old_versions)
         )
-        check_versions(self._initial_versions, old_versions, client.get_url)
+        check_versions(self.initial_versions, old_versions, client.get_url)
         removals = {key for key, size in sizes.items() if size == 0}
         removals.update(key for report in reports for key in report.removed)
         written = (sizes.keys() - removals) | uploads.keys()
@@ -343,7 +343,7 @@ class ObjectStagingArea:
         if created_keys := uploads.keys() & versions:
             publication.settle_for_owner(client, self._lock)
             raise OutrankedUploadError(*make_conflict_error(client.get_url(min(created_keys))).args)
-        removable_versions = dict.fromkeys(self.replaced_chunk_keys, publication.ANY_VERSION) | versions
+        removable_versions = dict.fromkeys(self.replaced_keys, publication.ANY_VERSION) | versions
         copied, digests = list(written - uploads.keys()), self._staging_store.digests
         staged_keys = {key: join_key(self.staged.path, key) for key in copied}
         return objects, Plan(

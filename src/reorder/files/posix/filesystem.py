@@ -94,11 +94,12 @@ def copy_permissions(source: str, destination: str) -> None:
     for owner in ((-1, status.st_gid), (status.st_uid, -1)):
         with suppress(OSError):
             os.chown(destination, *owner)
+    # On NFSv4, chmod may rewrite the access control list, so it comes first.
+    with suppress(PermissionError):
+        os.chmod(destination, stat.S_IMODE(status.st_mode))
     for name in _ACL_ATTRIBUTES:
         with suppress(OSError):
             os.setxattr(destination, name, os.getxattr(source, name))
-    with suppress(PermissionError):
-        os.chmod(destination, stat.S_IMODE(status.st_mode))
 
 
 def copy_inner_permissions(source: str, destination: str) -> None:
