@@ -373,9 +373,12 @@ def kill_controller(cluster):
 
 
 @pytest.mark.long
-def test_killed_controller_loses_nothing_and_is_restarted(start_cluster, scheduler, caplog):
-    cluster = start_cluster(n_workers=2, log_directory="${HOME}/logs")
+def test_killed_controller_loses_nothing_and_is_restarted(start_cluster, scheduler, caplog, monkeypatch):
+    prologue = ['echo "$PWD $TMPDIR"']
+    cluster = start_cluster(n_workers=2, log_directory="${HOME}/logs", job_script_prologue=prologue)
     assert cluster.log_directory == Path.home() / "logs"
+    monkeypatch.chdir(cluster.log_directory)
+    monkeypatch.setenv("TMPDIR", str(cluster.log_directory))
     with ro.connect(cluster) as client:
         x = ro.map_blocks(ro.declare_irreproducible(lambda tile: tile), make_array(), dtype=int)
         client.sync()
@@ -387,6 +390,7 @@ def test_killed_controller_loses_nothing_and_is_restarted(start_cluster, schedul
         wait_until(lambda: get_job_ids(cluster) == {"2", "3", "4"}, timeout=120)
         check_array(x)
     assert scheduler.get_states() == ["NODE_FAIL", "RUNNING", "RUNNING", "RUNNING"]
+    assert len({path.read_text().splitlines()[0] for path in cluster.log_directory.glob("*.out")}) == 1
     assert "exited with status -9, and is restarted" in caplog.text
 
 

@@ -198,7 +198,13 @@ class BatchCluster:
             self._standby_writer = StandbyWriter(self.address, self.connection, self._launcher)
             stack.callback(self._standby_writer.close)
             arguments = ControllerArguments(
-                self._template, self.connection, settings.replica_count, self._owner_pid, self._launcher.pid
+                self._template,
+                self.connection,
+                settings.replica_count,
+                self._owner_pid,
+                self._launcher.pid,
+                os.getcwd(),
+                dict(os.environ),
             )
             self._controller = ControllerHandle(self._directory, arguments)
             stack.pop_all()

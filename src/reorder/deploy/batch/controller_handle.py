@@ -32,6 +32,9 @@ class ControllerArguments(NamedTuple):
     owner_pid: int
     launcher_pid: int
     """Of the parent of the coordinators."""
+    working_directory: str
+    environment: dict[str, str]
+    """The jobs inherit these two, which a restart must therefore not change."""
 
 
 class _ControllerProcess:
@@ -49,6 +52,7 @@ class _ControllerProcess:
                 stdout=subprocess.DEVNULL,
                 stderr=subprocess.PIPE,
                 bufsize=0,
+                env=arguments.environment,
                 start_new_session=True,
             )
             self.control.send(arguments)

@@ -73,6 +73,8 @@ def run_controller(directory: Path) -> None:
     logging.getLogger().addHandler(logging.NullHandler())
     control = Connection(os.dup(0))
     arguments: ControllerArguments = control.recv()
+    with suppress(OSError):  # Submissions matter more than a directory that has been removed.
+        os.chdir(arguments.working_directory)
     table = read_job_table(directory / CONNECTION_FILE_NAME)
     controller = JobController(
         arguments.template,

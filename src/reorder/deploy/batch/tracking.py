@@ -41,19 +41,20 @@ class JobTracker:
         self._table.jobs.append(Job(job_id, node_count, now, walltime=self._request.walltime))
         self.change_time, self.is_listing_due = now, True
 
-    def adopt_jobs(self, node_counts: Mapping[str, int], now: float) -> None:
+    def adopt_jobs(self, node_counts: Mapping[str, int], now: float, max_count: int | None = None) -> None:
         """Add the unknown jobs among the keys, which would otherwise reach their wall time undrained."""
         known_keys = {"", *(get_job_key(job.job_id) for job in self._table.jobs)}
-        for job_id, node_count in sorted(node_counts.items()):
-            if get_job_key(job_id) not in known_keys:
-                self._table.unconfirmed_count = max(0, self._table.unconfirmed_count - 1)
-                self.add_job(job_id, node_count, now)
+        for job_id in sorted(item for item in node_counts if get_job_key(item) not in known_keys)[:max_count]:
+            self._table.unconfirmed_count = max(0, self._table.unconfirmed_count - 1)
+            self.add_job(job_id, node_counts[job_id], now)
 
     def update_members(self, status: ClusterStatus, now: float) -> None:
         table = self._table
         table.node_count = len(status.members)
         if table.unconfirmed_count and not table.submitting_count:
-            self.adopt_jobs(Counter(entry.member.job_id for entry in status.members), now)
+            self.adopt_jobs(
+                Counter(entry.member.job_id for entry in status.members), now, table.unconfirmed_count
+            )
         member_counts = Counter(get_job_key(entry.member.job_id) for entry in status.members)
         for job in table.select_jobs(*LIVE_PHASES, Phase.FAILING, Phase.LEAVING):
             phase, member_count = job.phase, member_counts[get_job_key(job.job_id)]
