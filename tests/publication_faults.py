@@ -32,12 +32,15 @@ class StepCounter:
         def commit_and_count(barrier):
             commit_launches(barrier)
             if self._fault_index is not None:
-                self._index = itertools.count()
+                self.start_counting()
 
         monkeypatch.setattr(WriteBarrier, "commit_launches", commit_and_count)
 
     def set_fault_index(self, index):
         self._fault_index, self._index, self.has_faulted = index, None, False
+
+    def start_counting(self):
+        self._index = itertools.count()
 
     def count_step(self):
         """Return whether this is the step with the fault."""

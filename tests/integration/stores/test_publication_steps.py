@@ -1,5 +1,9 @@
 """After a fault at any step of a publication on S3, the store is the old or the new one."""
 
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
 import pytest
 import s3fs
 from msgspec import json
@@ -7,7 +11,12 @@ from zarr.storage import MemoryStore
 
 from reorder.files.object_store import publication, staging
 from reorder.files.object_store.event_loop import wait_for
-from tests.integration.stores.s3_requests import list_uploads, make_store_client, read_objects
+from tests.integration.stores.s3_requests import (
+    intercept_completions,
+    list_uploads,
+    make_store_client,
+    read_objects,
+)
 from tests.publication_faults import (
     OLD_VALUES,
     WRITES,
@@ -113,19 +122,62 @@ def interrupt_append(target, monkeypatch, key_prefixes):
         )
 
 
+def complete_one_upload(client):
+    """Return the lock and the plan of an interrupted append."""
+    lock = wait_for(publication.read_locks(client))[0]
+    plan = wait_for(publication.read_plan(client, lock))
+    wait_for(client.complete_upload("rain/c/3", plan.uploads["rain/c/3"]))
+    return lock, plan
+
+
+def test_reader_is_killed_at_each_request_that_undoes_a_plan(
+    create_target, expire_uploads, options, monkeypatch
+):
+    for index in itertools.count():
+        old_objects = read_objects((target := create_target(index, True))["store"], options)
+        interrupt_append(target, monkeypatch, ["rain/", "time/"])
+        complete_one_upload(make_store_client(target["store"], options))
+        expire_uploads()
+        with monkeypatch.context() as patch:
+            (counter := inject_faults(patch, "kill")).set_fault_index(index)
+            counter.start_counting()
+            _, has_faulted = run_in_thread(counter, partial(read_values, target))
+        assert read_values(target) == format_values(OLD_VALUES)
+        objects = read_objects(target["store"], options)
+        assert {key: data for key, data in objects.items() if staging.STAGING_ROOT not in key} == old_objects
+        if not has_faulted:
+            break
+    assert index > 5
+
+
+def test_suspended_writer_raises_after_a_reader_has_undone_its_plan(
+    create_target, expire_uploads, monkeypatch
+):
+    def suspend_writer(path):
+        if path.endswith("rain/c/4") and next(call_indices) == 0:
+            expire_uploads()
+            with ThreadPoolExecutor(1) as pool:
+                assert pool.submit(read_values, target).result() == format_values(OLD_VALUES)
+
+    target, call_indices = create_target(0, True), itertools.count()
+    monkeypatch.setattr(publication, "LOCK_IDLE_TIMEOUT", 0)
+    intercept_completions(monkeypatch, suspend_writer)
+    with pytest.raises(FileNotFoundError, match="the write was discarded"):
+        write_values(target, WRITES["append"][0], append_dim="time")
+    assert read_values(target) == format_values(OLD_VALUES)
+
+
 def test_expired_plan_of_an_earlier_release_leaves_the_old_store(
     create_target, expire_uploads, options, monkeypatch
 ):
     """Its uploads replace objects, and follow the invalidation of the metadata."""
     interrupt_append(target := create_target(0, True), monkeypatch, ["rain/", "time/"])
     client = make_store_client(target["store"], options)
-    lock = wait_for(publication.read_locks(client))[0]
-    plan = wait_for(publication.read_plan(client, lock))
+    lock, plan = complete_one_upload(client)
     plan.copied.remove("rain/c/2")
     plan.uploads["rain/c/2"] = wait_for(client.begin_upload("rain/c/2"))
     plan.invalidated.append("rain/zarr.json")
     wait_for(client.write_object(lock.decision_key, json.encode(plan)))
-    wait_for(client.complete_upload("rain/c/3", plan.uploads["rain/c/3"]))
     expire_uploads()
     assert read_values(target) == format_values(OLD_VALUES)
 
