@@ -24,6 +24,8 @@ Mirrors must keep working, and each has its own ETags and times.
   A larger array has eight witnesses. They are compared for a chunk without evidence of its own, if the metadata has a new validator or the server sends no times.
 - **An append is no change.** The chunk that it extends is judged by the witnesses and by its pin.
 - **A dataset on S3 without `chunks=` records the server's time** in one request. Its later listing has the time of each object.
+  On every service, the first `.chunk()` of a variable also reads its index coordinates again, which needs no clock.
+- **obstore, caches, kerchunk's chunks and a bucket without a listing use the same rules.** If a read does not return its headers, a sample does. obstore omits `Date`, so there the client's clock dates the opening.
 
 ## What no request at the opening can show
 

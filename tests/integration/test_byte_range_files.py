@@ -36,6 +36,16 @@ def test_error_page_is_not_read_as_values(tmp_path, chunks):
         assert opened.t.sum().item() == 20_000
 
 
+def test_credentials_of_the_url_are_sent(tmp_path, server_url):  # noqa: F811
+    write_forecast(tmp_path / "private.nc", 1, format="NETCDF3_64BIT")
+    header, _ = netcdf3_ranges.read_remote_header(
+        server_url.replace("://", "://user:password@") + "/private.nc"
+    )
+    assert header["rain"].shape == (4, 50)
+    with pytest.raises(PermissionError, match="HTTP status 401"):
+        netcdf3_ranges.read_remote_header(f"{server_url}/private.nc")
+
+
 def test_truncated_file_raises_at_the_opening(tmp_path, server_url):  # noqa: F811
     write_forecast(path := tmp_path / "a.nc", 1, format="NETCDF3_64BIT")
     os.truncate(path, path.stat().st_size - 20)

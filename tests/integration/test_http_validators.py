@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -157,3 +158,33 @@ def test_unreachable_server_is_no_removal(tmp_path):
         opened = xr.open_dataarray(f"{url}/a.nc#mode=bytes", engine="netcdf4", chunks={})
     with opened, pytest.raises(ConnectionError, match="cannot reach"):
         opened.sum().item()
+
+
+def test_unread_chunk_is_validated_through_obstore(tmp_path, url):
+    store = pytest.importorskip("obstore.store").HTTPStore(f"{url}/a", client_options={"allow_http": True})
+    stored = write_store(tmp_path / "a", 1)
+    stored[4:6] = 0
+    set_times(tmp_path / "a", EARLIER_TIME)
+    array = ro.from_zarr(zarr.storage.ObjectStore(store, read_only=True), "t")
+    stored[0] = 2
+    assert array[2:].sum().item() == 35
+    with pytest.raises(ro.SourceChangedError, match="c/0 was modified after it was opened"):
+        array[0].item()
+
+
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_file_behind_references_is_validated(tmp_path, url, sampling, is_changed):
+    np.ones(40).tofile(tmp_path / "a.bin")
+    set_times(tmp_path / "a.bin", EARLIER_TIME)
+    zarr.create_array(documents := {}, name="t", shape=(42,), chunks=(2,), dtype="f8", compressors=None)
+    references = {key: value.to_bytes().decode() for key, value in documents.items()}
+    references |= {f"t/c/{index}": [f"{url}/a.bin", 16 * index, 16] for index in range(20)}
+    options = {"fo": references, "remote_protocol": "http", "remote_options": {"asynchronous": True}}
+    array = ro.from_zarr("reference://", "t", storage_options=options)
+    (tmp_path / "mirror").touch()
+    if is_changed:
+        np.zeros(40).tofile(tmp_path / "a.bin")
+        set_times(tmp_path / "a.bin", LATER_TIME)
+    advance_clock(tmp_path)
+    with pytest.raises(ro.SourceChangedError, match="after it was opened") if is_changed else nullcontext():
+        assert array[2:].sum().item() == 38

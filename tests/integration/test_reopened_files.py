@@ -2,15 +2,20 @@
 
 import os
 import shutil
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 import xarray as xr
 import zarr
+from xarray.backends.locks import NETCDFC_LOCK
 
 import reorder as ro
 from reorder.files import dataset_headers
+from reorder.files.netcdf_source import NetcdfSource
+from reorder.primitives.expressions import iterate_leaves
 from reorder.xarray.compat import many_files, opening
 from tests.integration.test_opened_versions import create_repository
 
@@ -136,3 +141,24 @@ def test_write_into_the_directory_of_an_engine_keeps_its_values(tmp_path):
     opened = xr.open_dataset(str(tmp_path), engine=DirectoryBackend, chunks={})
     write_forecast(tmp_path / "a.nc", 1)
     assert opened.t.values.tolist() == [1] * 4
+
+
+def test_many_files_are_opened_with_a_lock_that_cannot_be_pickled(forecast_paths):
+    opened = xr.open_mfdataset(forecast_paths, lock=threading.Lock())
+    assert opened.rain.max("station").values.tolist() == list(range(48))
+
+
+@pytest.mark.parametrize("file_format", ["NETCDF3_64BIT", "NETCDF4"])
+def test_threads_of_the_client_read_one_netcdf_file_at_a_time(tmp_path, monkeypatch, file_format):
+    def open_file(*args):
+        lock_states.append(NETCDFC_LOCK.locked())
+        return open_unlocked_file(*args)
+
+    write_forecast(tmp_path / "a.nc", 1, format=file_format)
+    [leaf] = iterate_leaves(xr.open_dataset(tmp_path / "a.nc", chunks={}).rain.data.get_expression())
+    lock_states, open_unlocked_file = [], NetcdfSource._open_file
+    monkeypatch.setattr(NetcdfSource, "_open_file", open_file)
+    with ThreadPoolExecutor(4) as pool:
+        days = pool.map(lambda index: leaf.read_region(((index, index + 1), (0, 1))).item(), range(4))
+        assert list(days) == [1, 2, 3, 4]
+    assert lock_states == [True] * 4

@@ -21,3 +21,11 @@ def test_many_chunks_that_two_assignments_cover_are_not_read(client, tmp_path, c
     array = ro.from_zarr(tmp_path, chunks=-1)
     array[0], array[1] = 2, 3
     assert np.median(array, 0).compute().tolist() == [2.5] * chunk_count
+
+
+@pytest.mark.xfail(strict=True, raises=ro.SourceChangedError, reason="the opening reads no chunk to compare")
+def test_append_of_another_program_to_a_partial_chunk_keeps_the_old_values(client, tmp_path):
+    stored = zarr.create_array(tmp_path, data=np.ones(5), chunks=(2,))
+    array = ro.from_zarr(tmp_path)
+    stored.append(np.ones(1))
+    assert array.sum().item() == 5

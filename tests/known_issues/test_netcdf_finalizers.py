@@ -159,7 +159,6 @@ def test_dashboard_request_closes_no_netcdf_file(client, tmp_path, monkeypatch):
     assert thread_names == ["MainThread"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client reads the file without the lock")
 @pytest.mark.usefixtures("client")
 def test_inputs_of_a_fault_are_read_under_the_lock_of_xarray(tmp_path, monkeypatch):
     def read_variable(*args, original=netcdf_source.read_variable):
@@ -176,7 +175,7 @@ def test_inputs_of_a_fault_are_read_under_the_lock_of_xarray(tmp_path, monkeypat
         lock_states = []
         monkeypatch.setattr(netcdf_source, "read_variable", read_variable)
         _inputs = ro.get_fault(caught.value).inputs
-    assert all(lock_states)
+    assert lock_states and all(lock_states)
 
 
 AUDITED_COLLECTION_SCRIPT = """

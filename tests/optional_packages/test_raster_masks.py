@@ -367,6 +367,12 @@ REFUSAL_INJECTION = """
         *[(form, "a.tif.msk.denied", 403, 404) for form in ("tiff", "opener", "vrt")],
         ("tiff", "expiring", 400, 404),
         ("tiff", "expiring", 403, 403),
+        pytest.param(
+            *("tiff", "a.tif.msk.denied", 403, 403),
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="the responses equal those for no mask"
+            ),
+        ),
     ],
 )
 def test_refused_mask_request_unmasks_no_value(tmp_path, form, fault_name, status, absence_status):

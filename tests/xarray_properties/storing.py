@@ -152,6 +152,13 @@ def round_trip_classic_netcdf(draw):
     return open_file(draw, path)
 
 
+@register_property("h5netcdf_._open_remote_file", seed_count=1, required_module="h5netcdf")
+def read_netcdf_through_a_cache(draw):
+    draw.draw_dataset(["f8", "i4"]).to_netcdf(path := draw.make_path())
+    options = {"simplecache": {"cache_storage": str(draw.make_path())}}
+    return open_file(draw, f"simplecache::file://{path}", engine="h5netcdf", storage_options=options)
+
+
 @register_property("submit_collections", seed_count=1, required_module="distributed")
 def submit_deferred_write(draw):
     from distributed import Client

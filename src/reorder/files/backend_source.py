@@ -23,6 +23,7 @@ from reorder.driver.call_site import registered_setups
 from reorder.driver.frontend.session import get_session
 from reorder.errors import SourceChangedError
 from reorder.files.gdal_options import GdalCredentials, GdalOptions, apply_gdal_options
+from reorder.files.netcdf_source import netcdf_read_lock
 from reorder.files.posix.fingerprints import (
     ChangeThresholds,
     FileFingerprint,
@@ -241,7 +242,9 @@ class BackendSource(VersionedSource):
         if packages is not None and self.assignments is not None:
             replacement.enter_context(packages.replace_assignments(self.assignments))
         options = self.gdal_options + (self.gdal_credentials.options if self.gdal_credentials else ())
-        with replacement, apply_gdal_options(options), self.identity.check_read():
+        is_netcdf = getattr(getattr(self.manager, "_opener", None), "__module__", "").startswith("netCDF4")
+        lock = netcdf_read_lock if is_netcdf else contextlib.nullcontext()
+        with lock, replacement, apply_gdal_options(options), self.identity.check_read():
             try:
                 if (raster := self.identity.remote_raster) is not None and self.manager is not None:
                     values = raster.read_window(self.identity.token, self.manager, self._read_values, slices)

@@ -1,10 +1,10 @@
-"""Zarr stores behind simplecache or filecache. fsspec returns a cached file without checking its source."""
+"""Files and Zarr stores behind simplecache or filecache, which return a copy without checking its source."""
 
 import asyncio
 import os
 import secrets
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from datetime import datetime
 from email.utils import parsedate_to_datetime
@@ -18,23 +18,51 @@ from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Suf
 from zarr.core.buffer import Buffer, BufferPrototype
 from zarr.storage import FsspecStore
 
+from reorder.files.posix.fingerprints import get_file_state
+from reorder.files.request_errors import translate_request_errors
+
 _TAG_FIELDS = ("ETag", "etag", "generation", "CRC")
 _TIME_FIELDS = ("Last-Modified", "mtime")
 MIN_AGE_SECONDS = 60.0
 """A younger file can change again without a new time, or a new ETag that is derived from it (RFC 9110)."""
 
 
-def validate_cache(store: FsspecStore) -> FsspecStore:
-    """Return store, unless its file system caches whole files and was not given check_files=False."""
-    cache = getattr(store.fs, "sync_fs", store.fs)
-    if (
-        type(store) is FsspecStore
-        and any(base.__name__ == "WholeFileCacheFileSystem" for base in type(cache).__mro__)
+def _is_validated(cache: Any) -> bool:
+    """Return whether a file system caches whole files and was not given check_files=False."""
+    return (
+        any(base.__name__ == "WholeFileCacheFileSystem" for base in type(cache).__mro__)
         and cache.storage_options.get("check_files", True)
         and not cache.compression
-    ):
+    )
+
+
+def validate_cache(store: FsspecStore) -> FsspecStore:
+    if type(store) is FsspecStore and _is_validated(getattr(store.fs, "sync_fs", store.fs)):
         return ValidatedCacheStore(store.fs, store.read_only, store.path, store.allowed_exceptions)
     return store
+
+
+def open_current_file(cache: Any, path: str, open_file: Callable[[], Any]) -> Any:
+    """Return open_file(), which reads path through cache, after removing a copy of another version."""
+    if not _is_validated(cache):
+        return open_file()
+    cache.fs.invalidate_cache(path)
+    with translate_request_errors(path):
+        version = _digest_version(cache.fs.info(path))
+    copy_path = Path(cache.storage[-1], cache._mapper(cache._strip_protocol(path)))
+    version_path = Path(cache.storage[-1], f"{sha256(path.encode()).hexdigest()}.version")
+    # The record names the copy, which a program without this package may have replaced.
+    with suppress(FileNotFoundError):
+        if version is None or _read_entry(version_path, version, None) != _identify_copy(copy_path):
+            copy_path.unlink()
+    file = open_file()
+    with suppress(FileNotFoundError):  # The copy may be in an earlier, read-only directory.
+        version_path.write_bytes(_identify_copy(copy_path) + (version or b""))
+    return file
+
+
+def _identify_copy(path: Path) -> bytes:
+    return repr(get_file_state(str(path))).encode()
 
 
 class ValidatedCacheStore(FsspecStore):

@@ -76,6 +76,20 @@ class FileSample(NamedTuple):
         return self.digest == other.digest and (self.size == other.size or None in (self.size, other.size))
 
 
+def make_sample(headers: Mapping[str, str], data: bytes) -> FileSample:
+    headers = {name.lower(): value for name, value in headers.items()}
+    fields = {
+        name: headers[name.lower()]
+        for name in ("Age", "Date", "ETag", "Last-Modified")
+        if name.lower() in headers
+    }
+    text = headers.get("content-range", headers.get("content-length", "")).rpartition("/")[2]
+    size = int(text) if text.isdecimal() and "content-encoding" not in headers else None
+    return FileSample(
+        Validator.parse_headers(fields), get_server_time(fields), size, xxh3_64_intdigest(data[:SAMPLE_BYTES])
+    )
+
+
 def is_http_file_system(file_system: Any) -> bool:
     """A subclass may read by other means."""
     return type(file_system).__module__ == "fsspec.implementations.http"
@@ -109,11 +123,7 @@ async def read_sample(file_system: Any, url: str, offset: int = 0) -> FileSample
         except asyncio.IncompleteReadError as error:
             data = error.partial
         response.release()
-        headers = response.headers
-        size = headers.get("Content-Range", headers.get("Content-Length", "")).rpartition("/")[2]
-        size = int(size) if size.isdecimal() and "Content-Encoding" not in headers else None
-        validator = Validator.parse_headers(headers)
-        raise _SampleComplete(FileSample(validator, get_server_time(headers), size, xxh3_64_intdigest(data)))
+        raise _SampleComplete(make_sample(response.headers, data))
 
     headers = {**file_system.kwargs.get("headers", {}), "Accept-Encoding": "identity"}
     for byte_range in ((offset, offset + SAMPLE_BYTES), ()):

@@ -75,7 +75,21 @@ def resolve_location(store: Any, storage_options: Mapping[str, Any] | None = Non
     if isinstance(store, ObjectStore) and type(store.store).__name__ == "LocalStore":
         # The protocol for object stores cannot replace a directory of chunks with one chunk.
         return resolve_path(_find_obstore_root(store.store)), ""
-    return validate_cache(store) if isinstance(store, FsspecStore) else store, ""
+    return validate_cache(_adapt_cache(store)) if isinstance(store, FsspecStore) else store, ""
+
+
+def _adapt_cache(store: FsspecStore) -> FsspecStore:
+    """Move the file system below a cache to zarr-python's loop, like complete_storage_options."""
+    if type(store) is not FsspecStore or not is_cache(cache := store.fs):
+        return store
+    if not cache.fs.async_impl or cache.fs.asynchronous:
+        return store
+    inner, options = cache.fs, dict(cache.storage_options)
+    if options.get("fs") is None:
+        options["target_options"] = {**(options.get("target_options") or {}), "asynchronous": True}
+    else:
+        options["fs"] = type(inner)(*inner.storage_args, **{**inner.storage_options, "asynchronous": True})
+    return FsspecStore(type(cache)(**options), store.read_only, store.path, store.allowed_exceptions)
 
 
 def _is_local(file_system: Any) -> bool:

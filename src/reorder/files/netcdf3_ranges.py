@@ -4,17 +4,18 @@ Stored array descriptions name Netcdf3RangeVariable and its attributes.
 """
 
 import io
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from importlib import import_module
 from math import prod
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.errors import CorruptSourceError, SourceChangedError
+from reorder.errors import SourceChangedError
 from reorder.files.netcdf3_header import Header, VariableLayout, read_header
-from reorder.files.request_errors import translate_request_errors
+from reorder.files.posix.fingerprints import make_change_error
+from reorder.files.range_requests import request_range
 from reorder.files.source_protocol import VersionedSource
 from reorder.primitives.network_access import network_access
 from reorder.primitives.public_pickles import remove_credentials
@@ -27,47 +28,29 @@ _MAX_CONCURRENT_REQUESTS = 32
 _Selection = tuple[range, ...]
 
 
-def _get_file_system() -> Any:
-    """Like netCDF-C, use the proxies of the environment and the credentials of ~/.netrc."""
-    network_access.require_network()
-    return import_module("fsspec").filesystem("http", client_kwargs={"trust_env": True})
-
-
-def _read_ranges(url: str, ranges: list[tuple[int, int]]) -> list[bytes]:
-    starts, stops = map(list, zip(*ranges, strict=True))
-    with translate_request_errors(url):
-        parts: list[Any] = _get_file_system().cat_ranges(
-            [url] * len(ranges), starts, stops, batch_size=_MAX_CONCURRENT_REQUESTS
-        )
-        if error := next((part for part in parts if isinstance(part, Exception)), None):
-            raise error
-    return parts
-
-
 class _RemoteFile(io.RawIOBase):
-    def __init__(self, url: str, size: int) -> None:
-        self._url, self._size, self._position = url, size, 0
+    def __init__(self, url: str) -> None:
+        self._url, self._position = url, 0
+        self.size: int | None = None
 
     def readable(self) -> bool:
         return True
 
     def readinto(self, buffer: Any) -> int:
-        start, stop = self._position, min(self._size, self._position + len(buffer))
-        data = _read_ranges(self._url, [(start, stop)])[0] if start < stop else b""
+        if self._position == self.size:
+            return 0
+        data, self.size = request_range(self._url, self._position, self._position + len(buffer))
         buffer[: len(data)] = data
         self._position += len(data)
         return len(data)
 
 
-def request_file_size(url: str) -> int | None:
-    with translate_request_errors(url):
-        return _get_file_system().info(url)["size"]  # type: ignore[no-any-return]
-
-
-def read_remote_header(url: str, size: int) -> Header | None:
-    """Like netcdf3_header.read_header."""
-    file = io.BufferedReader(_RemoteFile(url, size), _HEADER_REQUEST_BYTES)
-    return read_header(file, size, remove_credentials(url))
+def read_remote_header(url: str) -> tuple[Header, int]:
+    """Like netcdf3_header.read_header, but empty for another format. Also return the size of the file."""
+    file = io.BufferedReader(remote_file := _RemoteFile(url), _HEADER_REQUEST_BYTES)
+    file.peek()
+    size = remote_file.size or 0
+    return read_header(file, size, remove_credentials(url)) or {}, size
 
 
 @dataclass(frozen=True)
@@ -89,20 +72,30 @@ class Netcdf3RangeVariable(VersionedSource):
         if not out.size:
             return out
         pieces = self._divide_selection(selection, out)
-        ranges = [self._locate_selection(part) for part, _ in pieces]
-        parts = _read_ranges(self.url, ranges)
-        header = read_remote_header(self.url, self.file_size)
-        if header is None or header.get(self.name) != layout:
-            raise SourceChangedError(
-                f"the layout, packing, fill value or units of {self.paths[0]} {self.name} changed after it "
-                "was opened; open it again"
-            )
-        for (part, target), (start, stop), data in zip(pieces, ranges, parts, strict=True):
-            if len(data) != stop - start:
-                raise CorruptSourceError(f"{self.paths[0]} gave {len(data)} of the bytes {start} to {stop}")
-            steps = [indices.step * stride for indices, stride in zip(part, layout.strides, strict=True)]
-            target[...] = np.ndarray(target.shape, dtype, data, strides=steps)
+        network_access.require_network()
+        try:
+            with ThreadPoolExecutor(_MAX_CONCURRENT_REQUESTS, "reorder-requests") as pool:
+                list(pool.map(lambda piece: self._read_piece(*piece), pieces))
+        finally:
+            self._check_header()
         return out
+
+    def _check_header(self) -> None:
+        header, size = read_remote_header(self.url)
+        if (header.get(self.name), size) != (self.layout, self.file_size):
+            raise SourceChangedError(
+                f"the size of {self.paths[0]}, or the layout, packing, fill value or units of {self.name}, "
+                "changed after it was opened; open it again"
+            )
+
+    def _read_piece(self, selection: _Selection, out: NDArray[Any]) -> None:
+        data, size = request_range(self.url, *self._locate_selection(selection))
+        if size != self.file_size:
+            raise make_change_error(self.paths[0], exists=True)
+        steps = [
+            indices.step * stride for indices, stride in zip(selection, self.layout.strides, strict=True)
+        ]
+        out[...] = np.ndarray(out.shape, self.layout.dtype, data, strides=steps)
 
     def _locate_selection(self, selection: _Selection) -> tuple[int, int]:
         first, last = (

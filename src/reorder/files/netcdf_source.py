@@ -2,8 +2,10 @@
 
 import fcntl
 import os
+import sys
+import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from math import prod
@@ -22,6 +24,14 @@ from reorder.protocol.grid import Grid, Region, make_regular_chunks
 
 CONTIGUOUS_READ_ELEMENTS = 1 << 16
 """A shorter read from a variable without chunks costs mainly the call and the seek."""
+
+netcdf_read_lock = threading.RLock()
+"""netCDF-C is not thread-safe, and the threads of a client share open_file_cache and the file managers."""
+
+
+def get_xarray_lock() -> AbstractContextManager[Any]:
+    """Return the lock under which xarray uses netCDF-C. Acquire netcdf_read_lock first."""
+    return getattr(sys.modules.get("xarray.backends.netCDF4_"), "NETCDF4_PYTHON_LOCK", nullcontext())
 
 
 @contextmanager
@@ -62,7 +72,7 @@ class NetcdfSource(VersionedSource):
         return True
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
-        with check_file_read(self.fingerprint):
+        with check_file_read(self.fingerprint), netcdf_read_lock, get_xarray_lock():
             values = None
             # The NetCDF library reports a failure, or succeeds if it has the file open in the same HDF5.
             # A stored description may come from an installation that had h5py.

@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.files.netcdf_source import open_netcdf, read_variable
+from reorder.files.netcdf_source import get_xarray_lock, netcdf_read_lock, open_netcdf, read_variable
 
 
 @dataclass(frozen=True)
@@ -40,7 +40,7 @@ class Netcdf4Variable:
     is_auto_complex: bool
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
-        with open_netcdf(self.path, self.is_auto_complex) as file:
+        with netcdf_read_lock, get_xarray_lock(), open_netcdf(self.path, self.is_auto_complex) as file:
             return read_variable(file, self.variable_path, slices)
 
 

@@ -1,14 +1,15 @@
 """Gives each Zarr array of a dataset one source, however often and however late its variable is chunked."""
 
 import os
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 from weakref import WeakSet
 
 import zarr
 from zarr.storage import FsspecStore, LocalStore, ObjectStore, ZipStore
 
+from reorder.errors import SourceChangedError
 from reorder.files.locations import resolve_location
 from reorder.files.object_store.clients import make_client
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS
@@ -25,6 +26,13 @@ from reorder.files.zarr_source import ZarrSource
 _OPENING_ATTRIBUTE = "_reorder_opening"
 
 
+class Label(NamedTuple):
+    """An index coordinate, which the client has loaded at the opening."""
+
+    array: zarr.Array[Any]
+    is_unchanged: Callable[[], bool]
+
+
 class _Opening:
     """An attribute of an array. The copies of the array share it, and a pickle omits it."""
 
@@ -33,6 +41,8 @@ class _Opening:
     """The name by which a write knows the array. The source of an Icechunk session has another."""
     server_time: int | None = None
     """Of an opening that has left the source for later."""
+    labels: Sequence[tuple[str, Label]] = ()
+    """Likewise, with their paths. A source that is recorded later must not pair them with newer values."""
 
     def __deepcopy__(self, memo: Any) -> Self:
         return self
@@ -71,6 +81,11 @@ def record_sources(arrays: Sequence[zarr.Array[Any]], is_chunked: bool) -> None:
                 _record_source(array)
 
 
+def record_labels(array: zarr.Array[Any], labels: Sequence[Label]) -> None:
+    if (opening := _get_opening(array)).path and opening.source is None:
+        opening.labels = [(_get_path(label.array), label) for label in labels]
+
+
 def _is_local(store: Any) -> bool:
     return isinstance(store, ZipStore) or (type(store) is LocalStore and not is_network_path(str(store.root)))
 
@@ -97,6 +112,9 @@ def get_opened_source(array: zarr.Array[Any]) -> ZarrSource:
     if source is None:
         source = make_source(array, opening_time=opening.server_time)
         check_decoding_attributes(array)
+        for path, label in opening.labels:
+            if not label.is_unchanged():
+                raise SourceChangedError(f"{path} was modified after it was opened; open it again")
         opening.source, opening.path = source, _get_path(array)
     return source
 
@@ -106,3 +124,8 @@ def forget_sources(changed_paths: Collection[str]) -> None:
     for opening in list(_openings):
         if opening.path and any(is_at_or_below(path, opening.path) for path in changed_paths):
             opening.source = opening.server_time = None
+        opening.labels = [
+            item
+            for item in opening.labels
+            if not any(is_at_or_below(path, item[0]) for path in changed_paths)
+        ]

@@ -18,6 +18,12 @@ class ServiceUnavailableError(OSError):
     """A server has answered with a status that says nothing about the object."""
 
 
+def make_status_error(url: str, status: int) -> OSError:
+    error_type = PermissionError if status in (401, 403) else OSError
+    error_type = ServiceUnavailableError if status in _TRANSIENT_STATUSES else error_type
+    return error_type(f"a request to {remove_credentials(url)} failed: HTTP status {status}")
+
+
 def _is_network_error(error: BaseException | None) -> bool:
     return any(f"{base.__module__}.{base.__name__}" in _NETWORK_ERROR_NAMES for base in type(error).__mro__)
 
@@ -43,6 +49,4 @@ def translate_request_errors(url: str = "a store") -> Iterator[None]:
             raise ConnectionError(
                 f"cannot reach {remove_credentials(url)}: {remove_credentials(str(cause))}"
             ) from None
-        error_type = PermissionError if status in (401, 403) else OSError
-        error_type = ServiceUnavailableError if status in _TRANSIENT_STATUSES else error_type
-        raise error_type(f"a request to {remove_credentials(url)} failed: HTTP status {status}") from None
+        raise make_status_error(url, status) from None

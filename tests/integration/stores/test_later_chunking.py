@@ -1,6 +1,7 @@
 """A dataset in a bucket has the version of its opening, however late it is chunked."""
 
 import socket
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ import zarr
 
 import reorder as ro
 from reorder.files import opened_arrays
+from reorder.files.object_store.fsspec_clients import S3Client
 from tests.support import wait_until
 
 pytestmark = [pytest.mark.long, pytest.mark.filterwarnings("ignore::UserWarning")]
@@ -71,3 +73,33 @@ def test_refused_connection_raises_os_error(options, monkeypatch):
         options = {**options, "endpoint_url": endpoint, "config_kwargs": {"retries": {"max_attempts": 0}}}
         with pytest.raises(ConnectionError, match="cannot reach"):
             xr.open_zarr("s3://bucket/a.zarr", storage_options=options)
+
+
+@pytest.mark.parametrize("change", ["shift", "append", "own_shift"])
+def test_old_coordinates_label_no_new_values_on_a_service_without_a_clock(url, options, monkeypatch, change):
+    monkeypatch.setattr(opened_arrays, "read_server_time", lambda _: None)
+    arguments = {"consolidated": False, "storage_options": options}
+    xr.Dataset({"t": ("day", np.arange(4.0))}, {"day": np.arange(4)}).to_zarr(url, **arguments)
+    dataset = xr.open_zarr(url, chunks=None, **arguments)
+    for name in ("day", "t") if change != "own_shift" else ():
+        stored = zarr.open_array(url, path=name, mode="r+", storage_options=options)
+        if change == "append":
+            stored.append(np.full(1, 4))
+        else:
+            stored[:] = np.arange(1, 5)
+    if change == "own_shift":
+        xr.Dataset(coords={"day": np.arange(1, 5)}).to_zarr(url, mode="a", **arguments)
+    with pytest.raises(ro.SourceChangedError, match="day was") if change == "shift" else nullcontext():
+        assert dataset.t.chunk().sum().item() == 6
+
+
+def test_unread_chunk_of_a_bucket_without_a_listing_is_validated(stored, url, options, monkeypatch):
+    async def refuse_listing(client, prefix):
+        raise PermissionError
+
+    monkeypatch.setattr(S3Client, "list_objects", refuse_listing)
+    array = ro.from_zarr(url, "t", storage_options=options)
+    stored[0] = 2
+    assert array[2:].sum().item() == 3
+    with pytest.raises(ro.SourceChangedError, match="c/0 was modified after it was opened"):
+        array.sum().item()

@@ -5,15 +5,16 @@ import pickle
 import posixpath
 import re
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
+from email.utils import formatdate
 from typing import Any
 
 from zarr.abc.store import ByteRequest, Store
 from zarr.storage import FsspecStore, ObjectStore, WrapperStore, ZipStore
 
 from reorder.files.cached_stores import ValidatedCacheStore
-from reorder.files.http_requests import is_http_file_system
+from reorder.files.http_requests import SAMPLE_BYTES, FileSample, is_http_file_system, make_sample
 from reorder.files.locations import get_protocols, join_key, resolve_location
 from reorder.files.object_store.fsspec_clients import (
     ArchiveMemberClient,
@@ -126,6 +127,22 @@ class ObstoreClient(StoreClient):
             await self.store.store.put_async(key, data, mode="create")
 
 
+class ObstoreHttpClient(ObstoreClient):
+    """obstore omits Date, so the client's clock dates the opening."""
+
+    has_samples = True
+
+    async def read_sample(self, key: str) -> FileSample | None:
+        with _translate_obstore_errors(), suppress(FileNotFoundError):
+            response = await self.store.store.get_async(key)
+            fields = response.meta
+            headers = {"ETag": fields["e_tag"] or "", "Content-Length": str(fields["size"])}
+            if modification_time := fields["last_modified"].timestamp():
+                headers["Last-Modified"] = formatdate(modification_time)
+            return make_sample(headers, bytes(await anext(response.stream(SAMPLE_BYTES), b"")))
+        return None
+
+
 class ZipClient(StoreClient):
     """Every member has the version of the archive."""
 
@@ -228,4 +245,6 @@ def make_client(store: Store) -> StoreClient:
         return next(types, FsspecClient)(store)
     if isinstance(store, WrapperStore):
         return WrapperClient(store)
+    if isinstance(store, ObjectStore) and type(store.store).__name__ == "HTTPStore":
+        return ObstoreHttpClient(store)
     return ObstoreClient(store) if isinstance(store, ObjectStore) else StoreClient(store)

@@ -19,7 +19,7 @@ from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Suf
 from zarr.storage import FsspecStore
 
 from reorder.files.backend_source import ReaderIdentity, identify_reader
-from reorder.files.http_requests import parse_http_time
+from reorder.files.http_requests import SAMPLE_BYTES, FileSample, make_sample, parse_http_time
 from reorder.files.locations import find_origin_url, get_protocols, is_cache, join_key
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_all, run_concurrently, wait_for
 from reorder.files.object_store.s3_transfers import (
@@ -230,7 +230,7 @@ class GcsClient(FsspecClient):
 class S3Client(FsspecClient):
     """Makes one request per operation. s3fs precedes each read and copy with a HEAD request."""
 
-    has_server_copies = has_uploads = has_range_listings = True
+    has_samples = has_server_copies = has_uploads = has_range_listings = True
 
     def __getstate__(self) -> dict[str, Any]:
         file_system = self.store.fs
@@ -326,6 +326,14 @@ class S3Client(FsspecClient):
 
     async def read_version(self, key: str) -> str:
         return make_object_info(await self._call_object("head_object", key)).version
+
+    async def read_sample(self, key: str) -> FileSample | None:
+        try:
+            response = await self._call_object("get_object", key, Range=f"bytes=0-{SAMPLE_BYTES - 1}")
+        except FileNotFoundError:
+            return None
+        async with response["Body"] as body:
+            return make_sample(response["ResponseMetadata"]["HTTPHeaders"], await body.read())
 
     async def read_server_time(self, key: str) -> int | None:
         response = await self._call_object("head_object", key)

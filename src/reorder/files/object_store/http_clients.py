@@ -8,7 +8,7 @@ from reorder.files.object_store.fsspec_clients import FsspecClient
 
 
 class HttpClient(FsspecClient):
-    has_samples = True
+    has_samples = has_validator_versions = True
 
     async def read_with_version(
         self, key: str, byte_range: ByteRequest | None

@@ -68,7 +68,7 @@ class HttpVersions:
         return await self._find_changed_witness(shape, has_times)
 
     async def _get_validator(self, name: str, version: str | None) -> Validator | None:
-        if version == "":
+        if version == "" or (version and not self.client.has_validator_versions):
             return sample.validator if (sample := await self.request_sample(name)) else None
         return None if version is None else Validator.decode_version(version)
 
@@ -134,10 +134,16 @@ async def record_http_versions(
     await run_concurrently(add_sample, _choose_names(layout))
     if opening_time is None:
         # The clock of the server's file system may be ahead.
-        times = [
-            sample.validator.modification_time or 0 for sample in (metadata, *samples.values()) if sample
-        ]
-        opening_time = max(metadata.server_time, *times)
+        opening_time = max(
+            (
+                max(sample.server_time, sample.validator.modification_time or 0)
+                for sample in (metadata, *samples.values())
+                if sample and sample.server_time
+            ),
+            default=0,
+        )
+    if not opening_time:
+        return None
     return HttpVersions(
         client, prefix, layout, opening_time, metadata_name, metadata.validator, dict(sorted(samples.items()))
     )

@@ -4,18 +4,31 @@ import os
 from contextlib import suppress
 from typing import Any
 
+from zarr.abc.store import ByteRequest
 from zarr.storage import FsspecStore
 
 from reorder.files.backend_source import ReaderIdentity, identify_reader
+from reorder.files.http_requests import (
+    FileSample,
+    Validator,
+    is_http_file_system,
+    read_sample,
+    read_with_validator,
+)
 from reorder.files.locations import join_key
 from reorder.files.object_store.event_loop import run_concurrently
 from reorder.files.object_store.fsspec_clients import FsspecClient
 from reorder.files.object_store.store_client import ObjectInfo, make_object_info
 from reorder.files.posix.fingerprints import get_file_state
 
+_CONSTANT_SAMPLE = FileSample(Validator("constant", 1), 0, None, 0)
+"""Of an object that is not on HTTP."""
+
 
 class ReferenceClient(FsspecClient):
     """The version of an object consists of its reference and the version of the file that holds it."""
+
+    has_validator_versions = True
 
     def __init__(self, store: FsspecStore) -> None:
         super().__init__(store)
@@ -27,6 +40,34 @@ class ReferenceClient(FsspecClient):
     @property
     def _file_system(self) -> Any:
         return getattr(self.store.fs, "sync_fs", self.store.fs)
+
+    @property
+    def has_samples(self) -> bool:  # type: ignore[override]
+        return any(map(is_http_file_system, self._file_system.fss.values()))
+
+    def _locate_http_range(self, key: str) -> tuple[Any, str, int | None, int | None] | None:
+        """Return the file system, the URL and the bounds of an object, if it is on HTTP."""
+        with suppress(FileNotFoundError):
+            url, reference = self._find_target(key), self._get_reference(key)
+            if is_http_file_system(file_system := self._file_system.fss.get(url.partition("://")[0])):
+                start, stop = (
+                    (reference[1], reference[1] + reference[2]) if len(reference) > 1 else (None, None)
+                )
+                return file_system, url, start, stop
+        return None
+
+    async def read_sample(self, key: str) -> FileSample | None:
+        if location := self._locate_http_range(key):
+            return await read_sample(*location[:2], location[2] or 0)
+        return _CONSTANT_SAMPLE if await self.store.exists(key) else None
+
+    async def read_with_version(
+        self, key: str, byte_range: ByteRequest | None
+    ) -> tuple[bytes | None, str | None]:
+        if byte_range is not None or not (location := self._locate_http_range(key)):
+            return await super().read_with_version(key, byte_range)
+        data, validator = await read_with_validator(*location)
+        return data, validator.encode_version()
 
     def identify_files(self) -> ReaderIdentity:
         """Each process reads the file of references again."""

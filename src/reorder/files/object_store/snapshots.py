@@ -226,7 +226,7 @@ class ObjectSnapshot:
     ) -> bool:
         if expected_version is None:
             return False
-        versions = set(read_versions)
+        versions = set() if self.client.has_validator_versions else set(read_versions)
         if not versions or None in versions:
             try:
                 versions.add(wait_for(self.client.read_version(join_key(self.prefix, name))))

@@ -66,7 +66,9 @@ class StoreClient:
     is_writable_by_tasks = False
     has_uploads = False
     has_samples = False
-    """Whether read_sample is implemented. A version from read_with_version is then an encoded Validator."""
+    """Whether read_sample is implemented."""
+    has_validator_versions = False
+    """Whether a version from read_with_version is an encoded Validator."""
     has_range_listings = False
     """Whether list_key_ranges uses its boundaries."""
     has_server_copies = False
@@ -138,7 +140,11 @@ class StoreClient:
 
     async def read_server_time(self, key: str) -> int | None:
         """Return the present time on the clock that dates the objects, if known. key names one of them."""
-        return sample.server_time if self.has_samples and (sample := await self.read_sample(key)) else None
+        return (
+            sample.server_time or None
+            if self.has_samples and (sample := await self.read_sample(key))
+            else None
+        )
 
     async def write_object(self, key: str, data: bytes) -> None:
         await self.store.set(key, Buffer.from_bytes(data))

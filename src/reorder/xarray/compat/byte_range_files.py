@@ -2,14 +2,13 @@
 
 import re
 import secrets
-from contextlib import suppress
 from typing import Any
 
 from xarray.backends.netCDF4_ import NetCDF4ArrayWrapper, NetCDF4DataStore
 
 from reorder.errors import CorruptSourceError
 from reorder.files.indexed_sources import OuterSelection
-from reorder.files.netcdf3_ranges import Netcdf3RangeVariable, read_remote_header, request_file_size
+from reorder.files.netcdf3_ranges import Netcdf3RangeVariable, read_remote_header
 from reorder.files.reader_conversion import RANGE_VARIABLES_ATTRIBUTE, find_range_variable, normalize_axis_key
 from reorder.files.request_errors import ServiceUnavailableError
 from reorder.xarray.compat.patching import Original, Patch
@@ -41,16 +40,14 @@ def create_data_store(original: Original, store: Any, *args: Any, **options: Any
 
 
 def _list_range_variables(url: str) -> dict[str, Netcdf3RangeVariable]:
-    """Return none if only netCDF-C can read url: it may have other credentials, or aiohttp may be absent."""
-    with suppress(ImportError):
-        try:
-            if size := request_file_size(url):
-                header = read_remote_header(url, size) or {}
-                return {name: Netcdf3RangeVariable(url, size, name, item) for name, item in header.items()}
-        except OSError as error:
-            if isinstance(error, CorruptSourceError | ServiceUnavailableError):
-                raise
-    return {}
+    """Return none if only netCDF-C can read url, as with the credentials or certificates of its ~/.ncrc."""
+    try:
+        header, size = read_remote_header(url)
+    except (CorruptSourceError, ServiceUnavailableError):
+        raise
+    except OSError:
+        return {}
+    return {name: Netcdf3RangeVariable(url, size, name, layout) for name, layout in header.items()}
 
 
 def read_values(original: Original, backend: Any, key: tuple[Any, ...]) -> Any:

@@ -3,13 +3,17 @@
 import copy
 import inspect
 import os
+import pickle
 import secrets
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import partial
+from importlib import import_module
 from typing import Any
 
+import cloudpickle
 import xarray as xr
-from xarray.backends import CachingFileManager, api, plugins
+from xarray.backends import CachingFileManager, api, h5netcdf_, plugins
 from xarray.backends import zarr as zarr_backend
 from xarray.backends.common import _find_absolute_paths
 from xarray.namedarray.parallelcompat import guess_chunkmanager
@@ -17,12 +21,12 @@ from zarr.storage import LocalStore, StorePath
 
 from reorder.array.core.array import Array
 from reorder.driver.frontend.session import get_session
-from reorder.files.cached_stores import ValidatedCacheStore
+from reorder.files.cached_stores import ValidatedCacheStore, open_current_file
 from reorder.files.dataset_headers import load_scalars
 from reorder.files.locations import complete_storage_options, is_remote_url, join_key, resolve_location
 from reorder.files.netcdf3_header import check_file_length
 from reorder.files.object_store.clients import share_forks
-from reorder.files.opened_arrays import record_sources
+from reorder.files.opened_arrays import Label, record_labels, record_sources
 from reorder.files.posix.fingerprints import combine_clock_waits, take_fingerprint
 from reorder.files.posix.staging import wait_for_publications
 from reorder.files.reader_conversion import FINGERPRINT_ATTRIBUTE
@@ -52,12 +56,21 @@ def open_files(original: Original, paths: Any, *args: Any, **options: Any) -> An
     if arguments["engine"] in (None, "netcdf4", "h5netcdf", "scipy") and find_usable_session() is not None:
         arguments["paths"] = _find_absolute_paths(paths, engine=arguments["engine"], **open_options)
         files = list(_iterate_nested(arguments["paths"]))
-        if len(files) >= min_file_count and all(
-            isinstance(path, str) and os.path.isfile(path) for path in files
+        if (
+            len(files) >= min_file_count
+            and all(isinstance(path, str) and os.path.isfile(path) for path in files)
+            and _is_picklable(open_options)
         ):
             return open_in_tasks(original, files, arguments, open_options)
     with combine_clock_waits():
         return original(**arguments, **open_options)
+
+
+def _is_picklable(open_options: dict[str, Any]) -> bool:
+    """An option such as lock=threading.Lock() keeps the opening in the client."""
+    with suppress(TypeError, pickle.PicklingError):
+        return bool(cloudpickle.dumps(open_options))
+    return False
 
 
 def _iterate_nested(paths: Any) -> Iterator[Any]:
@@ -112,6 +125,14 @@ def finish_opening(original: Original, opened: Any, /, *args: Any, **options: An
         and guess_chunkmanager(arguments["chunked_array_type"]).array_cls is Array
     )
     loaded_arrays, lazy_arrays = list[Any](), list[Any]()
+    lazy_datasets = (
+        [
+            {name: item.copy(deep=False) for name, item in dataset.variables.items()}
+            for dataset in _list_datasets(opened)
+        ]
+        if not is_chunked
+        else []
+    )
     for dataset in _list_datasets(opened):
         for name, variable in dataset.variables.items():
             if (array := find_zarr_array(variable._data)) is None:
@@ -127,7 +148,25 @@ def finish_opening(original: Original, opened: Any, /, *args: Any, **options: An
         result = original(opened, *args, **options)
         for array in filter(is_readable_by_tasks, loaded_arrays):
             check_decoding_attributes(array)
+    for variables, dataset in zip(lazy_datasets, _list_datasets(result), strict=False):
+        _record_labels(variables, dataset)
     return result
+
+
+def _record_labels(lazy_variables: dict[Any, xr.Variable], dataset: Any) -> None:
+    """lazy_variables are those of dataset before its indexes were loaded."""
+    labels = {
+        name: Label(array, partial(_has_values, variable, dataset.variables[name]))
+        for name, variable in lazy_variables.items()
+        if name in dataset.xindexes and (array := find_zarr_array(variable._data)) is not None
+    }
+    for variable in lazy_variables.values():
+        if (array := find_zarr_array(variable._data)) is not None:
+            record_labels(array, [labels[name] for name in variable.dims if name in labels])
+
+
+def _has_values(lazy_variable: Any, expected: xr.Variable) -> bool:
+    return bool(lazy_variable.compute().equals(expected))
 
 
 def chunk_variables(original: Original, backend_ds: Any, *args: Any, **options: Any) -> Any:
@@ -166,6 +205,16 @@ def open_zarr_group(
         return original(store=store, group=group, storage_options=storage_options, **options)
 
 
+def open_remote_file(
+    original: Original, file: str, mode: str, storage_options: Any = None, **options: Any
+) -> Any:
+    open_file = partial(original, file, mode, storage_options, **options)
+    if mode != "rb" or "cache::" not in file:
+        return open_file()
+    file_system, _, paths = import_module("fsspec").get_fs_token_paths(file, storage_options=storage_options)
+    return open_current_file(file_system, paths[0], open_file)
+
+
 def create_file_manager(original: Original, manager: Any, opener: Any, *args: Any, **options: Any) -> None:
     """Fingerprint a file when it is opened, because its variables may be chunked much later."""
     is_path = bool(args) and isinstance(args[0], str | os.PathLike)
@@ -197,6 +246,7 @@ PATCHES = [
     Patch(api, "_chunk_ds", chunk_variables),
     Patch(api, "_protect_dataset_variables_inplace", identify_variables),
     Patch(zarr_backend, "_get_open_params", open_zarr_group),
+    Patch(h5netcdf_, "_open_remote_file", open_remote_file),
     Patch(CachingFileManager, "__init__", create_file_manager),
     *byte_range_files.PATCHES,
 ]
