@@ -1,6 +1,5 @@
 """The ends of a client or a cluster with checkpoint=url, and the process that writes in place of a client."""
 
-import os
 import signal
 import subprocess
 import sys
@@ -108,7 +107,7 @@ def test_restarted_kernel_resumes_the_write_that_has_outlived_it(tmp_path):
         f"cluster = ro.LocalCluster(2, '256MiB', executors_per_node=1, checkpoint='{url}')\n"
         "client = ro.connect(cluster)\n"
     )
-    environment = os.environ | {"PYTHONPATH": str(runner.DIRECTORY / "site"), "IPYTHONDIR": str(tmp_path)}
+    environment = runner.make_faulty_environment() | {"IPYTHONDIR": str(tmp_path)}
     manager, connection = start_new_kernel(env=environment)
     try:
         assert connection.execute_interactive(cell + PUBLICATIONS, timeout=180)["content"]["status"] == "ok"

@@ -26,6 +26,11 @@ ENDINGS = OWNED_ENDINGS + COMMAND_ENDINGS
 FAULTS = ("", "slow", "full", "failing")
 
 
+def make_faulty_environment():
+    paths = [str(DIRECTORY / "site"), os.environ.get("PYTHONPATH")]
+    return os.environ | {"PYTHONPATH": os.pathsep.join(filter(None, paths))}
+
+
 def kill_processes(processes):
     for process in processes:
         with suppress(psutil.NoSuchProcess):
@@ -45,7 +50,7 @@ class HistoryRunner:
     def __init__(self, directory, seed, plants_loss=False):
         self.url, self._directory = directory / "store", directory
         self._random, self._steps = random.Random(seed), count(1)
-        self._environment = os.environ | {"PYTHONPATH": str(DIRECTORY / "site"), "TMPDIR": str(directory)}
+        self._environment = make_faulty_environment() | {"TMPDIR": str(directory)}
         self._environment["CHECKPOINT_PLANTED_LOSS"] = "1" if plants_loss else ""
         self._previous = Generation([{}])
         self._processes = []
