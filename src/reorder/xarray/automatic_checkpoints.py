@@ -157,10 +157,9 @@ class Checkpointer:
                 self._report_failure(error, time.monotonic())
 
     def _write_due_changes(self) -> None:
-        if self._is_due():
-            with self._write_lock:
-                if not self._is_closed.is_set() and self._is_due():
-                    self.write_changes()
+        with self._write_lock:
+            if not self._is_closed.is_set() and self._is_due():
+                self.write_changes()
 
     @contextmanager
     def track_publication(self, name: str) -> Iterator[None]:
@@ -188,17 +187,15 @@ class Checkpointer:
                 f"name={name!r} is in no checkpoint, because the cluster or the client is closing"
             )
         cut_number = (names := self._fetch_names()).cut_number
-        if not self._is_deadline_near(names):
-            if self._list_overdue_names(names):
-                self.write_changes()
-            else:
-                self._write_due_changes()
 
         def is_saved() -> bool:
             return series.has_saved(name, cut_number, self._fetch_names())
 
-        if is_required := not is_saved() and self._is_deadline_near(self._fetch_names()):
-            self._repeat_write(is_saved)
+        with self._write_lock:
+            if not self._is_deadline_near(names) and (self._list_overdue_names(names) or self._is_due()):
+                self.write_changes()
+            if is_required := self._is_deadline_near(names):
+                self._repeat_write(is_saved)
         overdue_names = self._list_overdue_names(names := self._fetch_names())
         if is_required and not is_saved():
             overdue_names.add(name)
