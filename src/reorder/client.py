@@ -207,7 +207,7 @@ class Client:
             self._apply_settings(self._settings)
             while self._deferred_setups:
                 setups.callback(self._deferred_setups.pop(), session)
-        if orphan_count := len(session.registers.orphans):
+        if not is_standby and (orphan_count := len(session.registers.orphans)):
             _logger.warning(
                 "An earlier client left %d array%s on this cluster. client.recover_arrays() returns them, "
                 "and frees those that you do not keep. For those of a notebook, first call "

@@ -67,7 +67,6 @@ class _StandbyClient(Client):
     _driver_prefix = STANDBY_DRIVER_PREFIX
 
     def __init__(self, address: str) -> None:
-        logging.getLogger("reorder.client").setLevel(logging.ERROR)
         super().__init__(address, Settings(runahead=False, progress_bar=False))
 
     def write_pending_names(self, state: str = "") -> None:
