@@ -94,3 +94,16 @@ Each prototype was removed again.
 | The order of a copy of a set | The subclass's `copy` keeps the order | Right for 1,000 strings. Still wrong for 6, which arrive as a built-in set, and for `set(names)` and `names - other` at both sizes. These need the client's hash secret, which is random and cannot be given to another interpreter |
 | The type of a large set, compared with `is` | None in code | `is` cannot be overridden, and a built-in set in a given order [needs a quadratic table](type-of-captured-sets.md). Deleting the subclass fixes the type and breaks `list(names)`, which is far more common |
 | A node's clock is ahead of the file server's | None in code | Without a common clock, a task must wait one tick before it reads a new file, which is 1 s per file where timestamps are whole seconds, or hash the file twice. A digest after the read misses a change during it. Every cluster would pay for one whose clocks are wrong |
+
+## Your functions, second round
+
+Each prototype that is not marked as kept was removed again.
+
+| Issue | Attempt | Result |
+| --- | --- | --- |
+| A repeated cached call passes an updated variable to a library | Undo the call's changes to the library options, which the launch has already sent | Kept. It fixes the levels of loggers and all other listed options. State that does not travel, such as a dialect of `csv`, is the reason for the repetition, and still gets the value that was updated twice |
+| The type of a large set, compared with `is` | Search all of the user's code for `type` and `is` | Kept. A comparison inside a library stays open |
+| A handle is assigned by a computed name | Compare the numbers among the attributes of an unpicklable object with those of the source's | It refuses the case, and also a queue, a semaphore and a thread pool that the program has only used, all of which work today |
+| A number in an engine's large cached value | Verify the numbers and strings of its dictionaries like its arrays | It refuses the case, and also an engine that stores its load time or counts its reads there, both of which work today |
+| A node's clock is ahead of the file server's | Add a digest to the signature of each file of up to 1 MiB | It finds the second change. The check before each task took 75 ms instead of 3 ms for 1,000 files of 500 kB, and larger files stay open |
+| The order of a copy of a set | None in code | A built-in set copies itself by inserting its elements by their hashes. `PYTHONHASHSEED` offers 2**32 of the 2**128 keys of the string hash, so no executor can get a client's random key. The first round has the attempt with a subclass |

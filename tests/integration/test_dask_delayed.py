@@ -40,8 +40,8 @@ def test_default_scheduler_is_that_of_dask(client):
     np.random.seed(42)
     expected = np.random.normal()
     np.random.seed(42)
-    calls = delayed(get_pid)(), delayed(lambda: np.random.normal())(), delayed(values.fill)(7)
-    assert dask.compute(*calls, delayed(records.append)(1))[:2] == (os.getpid(), expected)
+    assert dask.compute(delayed(get_pid)(), delayed(lambda: np.random.normal())()) == (os.getpid(), expected)
+    dask.compute(delayed(values.fill)(7), delayed(records.append)(1))
     assert (values.tolist(), records) == ([7, 7], [1])
 
 

@@ -6,6 +6,7 @@ import os
 import re
 import sqlite3
 import statistics
+import textwrap
 import time
 from pathlib import Path
 
@@ -331,6 +332,22 @@ def test_function_that_a_setup_registers_sees_the_variables_of_each_launch(clien
         exec(statement, vars(module))
         results += ro.map(module.read_value, [5])
     assert results == [10, 11, -11, -21, -16, -26]
+
+
+@pytest.mark.parametrize("location", ["script", "module"])
+def test_class_that_a_setup_registers_has_the_state_of_each_launch(client, define_program, location):
+    source = """
+        class Unpacker:
+            offset = 0
+            def __call__(self, text): return int(text) * SCALE + self.offset
+        unpack_value = Unpacker()
+    """
+    module = define_program(CONVERTER_PROGRAM + textwrap.dedent(source), location)
+    client.register_setup(functools.partial(module.function, None))
+    module.SCALE = 2
+    assert ro.map(module.unpack_value, [5] * 8) == [10] * 8
+    module.SCALE, module.Unpacker.offset = 3, 1
+    assert ro.map(module.read_value, [5] * 8) == [16] * 8
 
 
 def test_unsendable_variable_of_a_setup_raises_only_if_a_task_uses_it(client, define_program):

@@ -87,7 +87,7 @@ def test_failed_write_in_a_task_leaves_the_old_files(map_function, tmp_path, nam
 
     write_dataset(xr.Dataset({"rain": ("time", [1.0])}), tmp_path / name)
     expected = read_files(tmp_path)
-    with pytest.raises((ValueError, TypeError)):
+    with pytest.raises((ValueError, TypeError), match=r"rain|attribute|JSON"):
         map_function(rewrite_file, [tmp_path / name])
     assert read_files(tmp_path) == expected
 

@@ -4,6 +4,7 @@ import concurrent.futures
 import os
 
 import numpy as np
+import pandas as pd
 import pytest
 import xarray as xr
 
@@ -277,17 +278,29 @@ def test_a_repeated_call_may_assign_to_an_imported_environ(client, define_progra
     assert [program.function(0)] == ro.map(program.function, [0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the call starts from the updated global")
-def test_a_repeated_call_passes_the_same_value_to_a_library(client, define_program):
-    source = """
-        import logging
+@pytest.mark.parametrize(
+    ("update", "read"),
+    [
+        ("logging.getLogger('repeated_level').setLevel(LEVEL)", "logging.getLogger('repeated_level').level"),
+        ("pandas.set_option('display.max_rows', LEVEL)", "pandas.get_option('display.max_rows')"),
+        pytest.param(
+            "csv.register_dialect('repeated', delimiter=str(len(str(LEVEL))))",
+            "csv.get_dialect('repeated').delimiter",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEVEL is updated twice"),
+        ),
+    ],
+)
+def test_a_repeated_call_passes_the_same_value_to_a_library(client, define_program, update, read):
+    source = f"""
+        import csv, logging, pandas
         LEVEL = 1
         @functools.cache
         def initialize():
             global LEVEL
             LEVEL *= 10
-            logging.getLogger("repeated_level").setLevel(LEVEL)
-        def function(_): return initialize() or logging.getLogger("repeated_level").level
+            {update}
+        def function(_): return initialize() or {read}
     """
     program = define_program(source, "script")
-    assert [program.function(0)] == ro.map(program.function, [0])
+    with pd.option_context("display.max_rows", 60):
+        assert [program.function(0)] == ro.map(program.function, [0])

@@ -25,6 +25,7 @@ from reorder.user_code.handles import (
     measure_pickle,
     walk_members,
 )
+from reorder.user_code.library_settings import restore_sent_options
 from reorder.user_code.object_graph import (
     IMMUTABLE_TYPES,
     SCALAR_TYPES,
@@ -181,6 +182,7 @@ def _repeat_call(function: Any, arguments: tuple[Any, ...], keywords: dict[str, 
                 items.append(member)
                 if type(item) not in IMMUTABLE_TYPES:
                     stack.callback(write_member, item, name, member)
+        stack.enter_context(restore_sent_options(is_in_task=True))
         result = function(*arguments, **keywords)
     for item, digest in digests:
         if compute_value_digest(item) != digest:

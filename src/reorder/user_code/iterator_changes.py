@@ -19,7 +19,7 @@ from enum import Enum
 from functools import cached_property, lru_cache
 from itertools import pairwise
 from pathlib import Path
-from types import CellType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from types import CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 import cloudpickle
@@ -41,7 +41,7 @@ from reorder.user_code.library_settings import (
     read_library_options,
 )
 from reorder.user_code.named_callables import is_numba_object
-from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, SCALAR_TYPES, Marker, is_code
+from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, SCALAR_TYPES, is_code, read_variable
 from reorder.user_code.package_scope import is_inspected_module
 from reorder.user_code.process_state import get_working_directory
 from reorder.user_code.random_streams import GENERATOR_TYPES
@@ -62,7 +62,6 @@ _IDENTITY_TYPES: tuple[Any, ...] = (
 _FUNCTION_ATTRIBUTES = ("__defaults__", "__kwdefaults__", "__dict__")
 _OPEN_RASTER_OPTIONS = ("AWS_", "AZURE_", "CHECK_WITH_INVERT_PROJ", "GTIFF_IMPLICIT_JPEG_OVR", "RASTERIO_ENV")
 """The prefixes of those that the with statement of a raster sets, and that each rasterio.open sets again."""
-_REFLECTION_NAMES = frozenset(["__dict__", "asdict", "astuple", "getattr", "vars"])
 _UNREAD_SPECIAL_NAMES = frozenset(["__init__", "__iter__", "__next__", "__post_init__"])
 """A class that both yields and processes the items keeps its position in attributes that these name."""
 
@@ -154,17 +153,7 @@ def _find_parts(root: object, follows_code: bool) -> dict[int, Any]:
 
 class _Variable(NamedTuple):
     holder: Any
-    """A namespace, a cell, or a function whose attribute is name."""
     name: str
-
-    def read_value(self) -> Any:
-        if type(self.holder) is CellType:
-            with suppress(ValueError):  # The cell is empty.
-                return self.holder.cell_contents
-            return Marker.ABSENT
-        if type(self.holder) is FunctionType:
-            return getattr(self.holder, self.name)
-        return self.holder.get(self.name, Marker.ABSENT)
 
 
 class _Snapshot(NamedTuple):
@@ -219,7 +208,7 @@ class IteratorWatch:
         """Call this for each item, with the code that no earlier item holds."""
         self._check_settings()
         for snapshot in self._snapshots.values():
-            if snapshot.is_exposed or snapshot.variable.read_value() is not snapshot.value:
+            if snapshot.is_exposed or read_variable(*snapshot.variable) is not snapshot.value:
                 self._check_variable(snapshot)
         self._pending += new_code
         while self._pending:
@@ -273,7 +262,7 @@ class IteratorWatch:
         return LIBRARIES[name].is_sent(path[0])
 
     def _check_variable(self, snapshot: _Snapshot) -> None:
-        value = snapshot.variable.read_value()
+        value = read_variable(*snapshot.variable)
         digest = _DigestPickler(value, self._lazy_variables).digest
         # An object whose pickle differs each time cannot be compared.
         if digest != snapshot.digest and digest == _DigestPickler(value, self._lazy_variables).digest:
@@ -281,7 +270,7 @@ class IteratorWatch:
 
     def _watch_variable(self, variable: _Variable) -> None:
         if (key := (id(variable.holder), variable.name)) not in self._snapshots:
-            pickler = _DigestPickler(value := variable.read_value(), self._lazy_variables)
+            pickler = _DigestPickler(value := read_variable(*variable), self._lazy_variables)
             parts, reached = _find_parts(value, follows_code=False), self._iterator_parts
             is_exposed = bool(parts if reached is None else parts.keys() & reached.keys())
             self._snapshots[key] = _Snapshot(variable, value, pickler.digest, is_exposed)
@@ -335,7 +324,7 @@ class IteratorWatch:
                 if name.startswith("__") and type(value) is FunctionType and name not in _UNREAD_SPECIAL_NAMES
             )
         elif not isinstance(owner, ModuleType) and (
-            self._names & _REFLECTION_NAMES or self._passed_names & self._names_by_id[id(owner)]
+            "__dict__" in self._names or self._passed_names & self._names_by_id[id(owner)]
         ):
             names.update(namespace)
         return {name for name in names if type(getattr(type(owner), name, None)) is not cached_property}
@@ -357,6 +346,6 @@ def _select_constants(namespace: dict[str, Any], names: Iterable[str]) -> list[s
 
 
 def list_user_owners(function: object) -> list[Any]:
-    """Return the user's functions and modules that function can reach."""
+    """Return the user's functions, classes and modules that function can reach."""
     (watch := IteratorWatch(function, None)).check_item(())
-    return [item for item in watch._visited.values() if is_user_code(item) and not isinstance(item, type)]
+    return list(filter(is_user_code, watch._visited.values()))

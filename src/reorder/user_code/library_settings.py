@@ -242,15 +242,15 @@ def _apply_changes(name: str, changes: Changes) -> None:
 
 
 @contextmanager
-def restore_sent_options() -> Iterator[None]:
-    """Surround a setup with this. Launches send these options as their differences from the defaults."""
+def restore_sent_options(is_in_task: bool = False) -> Iterator[None]:
+    """Surround a call that the client has made too. Launches send its changes to these options."""
     before = copy_nested(read_library_options())
     yield
     for name, options in read_library_options().items():
-        if not (library := LIBRARIES[name]).is_sent_if_named:
-            original = before[name] if name in before else library.read_defaults(sys.modules[name])
+        if name in before if is_in_task else not LIBRARIES[name].is_sent_if_named:
+            original = before[name] if name in before else LIBRARIES[name].read_defaults(sys.modules[name])
             changes = find_changes(options, original).items()
-            _apply_changes(name, {path: value for path, value in changes if library.is_sent(path[0])})
+            _apply_changes(name, {path: item for path, item in changes if LIBRARIES[name].is_sent(path[0])})
 
 
 class LibrarySettings:

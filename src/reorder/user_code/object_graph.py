@@ -213,6 +213,13 @@ def read_any_members(owner: Any) -> Members:
     return read_module_members(owner) if is_module else read_members(owner) or {}
 
 
+def read_variable(holder: Any, name: str) -> Any:
+    """holder is a namespace, a cell, or a function whose attribute is name."""
+    if type(holder) is CellType:
+        return Marker.ABSENT if holder == CellType() else holder.cell_contents
+    return getattr(holder, name) if type(holder) is FunctionType else holder.get(name, Marker.ABSENT)
+
+
 def write_member(owner: Any, key: Key, value: Any) -> None:
     """Bypass the __setattr__ of an instance, which may be frozen or may have effects."""
     if isinstance(key, tuple):

@@ -14,13 +14,14 @@ from msgspec.structs import replace
 from reorder.driver.call_site import escape_surrogates, registered_setups
 from reorder.driver.frontend.item_mapping import map_items
 from reorder.driver.frontend.session import Session
+from reorder.driver.frontend.setup_recording import call_setup, list_variables
 from reorder.primitives.payload import clear_packed_functions
 from reorder.user_code.client_settings import describe_unit_registry, select_variables, setup_unit_registries
 from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.handles import measure_pickle
 from reorder.user_code.iterator_changes import list_user_owners
 from reorder.user_code.process_state import get_working_directory
-from reorder.user_code.setup_changes import call_setup, list_variables, setup_records
+from reorder.user_code.setup_changes import setup_records
 from reorder.user_code.setups import Setup, expose_variables, index_members, setup_handles
 from reorder.user_code.user_modules import is_user_module
 
@@ -55,7 +56,7 @@ def _run_in_client(function: Callable[[], object], resources: ExitStack) -> tupl
         raise TypeError(f"function must be callable, not {type(function).__name__}")
     # The executors must start from the globals that the function has before its call.
     label = f"{getattr(function, '__qualname__', type(function).__name__)} ({secrets.token_hex(8)})"
-    variables = list_variables(list_user_owners(function))
+    variables = list_variables(owners := list_user_owners(function))
     data, manifest = pickle_with_modules(partial(expose_variables, function, label, variables))
     environment = select_variables(manifest), get_working_directory()
     setup = Setup(escape_surrogates(label), data, manifest.sources, *environment)
@@ -66,7 +67,7 @@ def _run_in_client(function: Callable[[], object], resources: ExitStack) -> tupl
         )
     names = ["__main__", *filter(is_user_module, list(sys.modules))]
     old_members = index_members(modules := {name: sys.modules[name] for name in names})
-    record = call_setup(function, label, variables)
+    record = call_setup(function, label, owners)
     clear_packed_functions()
     replaced_paths = tuple((*path, name) for path, name, _ in record.replacements)
     data = msgpack.encode(replace(setup, replaced_paths=replaced_paths))
