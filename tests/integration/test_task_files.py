@@ -1,5 +1,6 @@
 """A task neither loses a write to a copy of a file handle nor destroys a file by a failed write."""
 
+import os
 import pickle
 import tempfile
 from functools import partial
@@ -102,6 +103,17 @@ def test_failed_save_mfdataset_in_a_new_executor_writes_no_file(tmp_path):
             with pytest.raises(ValueError, match="rain"):
                 ro.map(save_files, [[tmp_path / "a.nc", tmp_path / "b.nc"]], side_effects=True)
             assert read_files(tmp_path) == {}
+
+
+@pytest.mark.parametrize("suffix", [".nc", ".zarr"])
+def test_writes_of_tasks_replace_no_executor(tmp_path, suffix):
+    def write_file(index):
+        write_dataset(xr.Dataset({"rain": ("time", [1.0])}), tmp_path / f"{index}{suffix}")
+        return os.getpid()
+
+    with ro.LocalCluster(2, "512MiB", executors_per_node=1) as cluster, ro.connect(cluster.address):
+        pids = {ro.map(write_file, [index], side_effects=True)[0] for index in range(5)}
+    assert len(pids) <= 2
 
 
 def test_live_array_of_a_file_that_a_task_rewrites_raises(map_function, tmp_path):

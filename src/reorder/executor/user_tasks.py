@@ -38,7 +38,7 @@ from reorder.primitives.recomputation import make_refusal
 from reorder.primitives.source_io import open_file_cache
 from reorder.primitives.stage import Environment, Stage
 from reorder.protocol.messages import TaskProperties
-from reorder.user_code.cached_files import CachedFiles
+from reorder.user_code.cached_files import CachedFiles, read_signature
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.client_settings import ClientSettings, decode_settings
 from reorder.user_code.file_reads import FileAccesses, FileReadDetector
@@ -143,6 +143,22 @@ class UserTaskMonitor:
             yield
             self._library_settings.accept_setup()
             self._library_state.installed_code.record_imports(None)
+
+    @contextmanager
+    def ignore_own_changes(self) -> Iterator[None]:
+        """Surround a staged write with this. No cache holds its directories, or the files that it replaces.
+
+        Their changes would otherwise replace the executor after each task.
+        """
+        paths = {} if (accesses := self._file_reads.accesses) is None else accesses.library_paths
+        known_paths = set(paths)
+        try:
+            yield
+        finally:
+            with self._file_reads.pause_watching():
+                for path in paths.keys() - known_paths:
+                    if not os.path.isfile(path) or read_signature(path) != paths.get(path):
+                        paths.pop(path, None)
 
     def is_executor_stale(self, request: TaskRequest, stage: Stage, manifest: CodeManifest | None) -> bool:
         """Return whether an earlier task may have left something that would give this one a wrong value.

@@ -1,7 +1,6 @@
 """The executor's loop: map a task's blocks, run it, and report the result."""
 
 import faulthandler
-import logging
 import os
 import socket
 import sys
@@ -364,11 +363,7 @@ def run_executor(config: ExecutorConfig) -> None:
     threadpool_limits(1)
     connection = socket.socket(fileno=config.connection)
     progress = map_progress(config.progress)
-    # A task logs like a script that has not configured logging, and not like the node.
-    logging.root.handlers.clear()
-    logging.root.setLevel(logging.WARNING)
     sys.breakpointhook = _refuse_breakpoint
-    install_writer_hooks()
     is_confined = config.is_confined and is_confinement_available()
     capture = OutputCapture(config.output_files, progress)
     faulthandler.enable(config.output_files.stack, all_threads=False)
@@ -376,6 +371,7 @@ def run_executor(config: ExecutorConfig) -> None:
     mapper = LocationMapper(config.arenas)
     copy_on_write.map_private = mapper.map_private
     monitor = UserTaskMonitor(capture, is_confined)
+    install_writer_hooks(monitor.ignore_own_changes)
     output_separator.separate_output = capture.separate_output
     runner = TaskRunner(mapper, capture, progress, monitor, prepare_confinement() if is_confined else None)
     decode_request = msgpack.Decoder(TaskRequest).decode

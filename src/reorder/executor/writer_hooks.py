@@ -6,7 +6,7 @@ Their import takes half a second, which an executor that only reads or computes 
 import random
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from functools import partial, wraps
 from importlib import import_module
 from types import ModuleType
@@ -30,6 +30,7 @@ _WRITER_NAMES = {
     ],
     "rioxarray.raster_array": ["RasterArray.to_raster"],
 }
+WriteContext = Callable[[], AbstractContextManager[None]]
 
 
 def _retry_conflicts(write: Callable[[], Any]) -> Any:
@@ -43,7 +44,7 @@ def _retry_conflicts(write: Callable[[], Any]) -> Any:
     return write()
 
 
-def _wrap_writer(owner: Any, name: str) -> None:
+def _wrap_writer(owner: Any, name: str, enter_write: WriteContext) -> None:
     original = getattr(owner, name)
 
     @wraps(original)
@@ -52,17 +53,21 @@ def _wrap_writer(owner: Any, name: str) -> None:
         import_module(_INSTALLER_MODULE)
         # The import may have put a patch around this function.
         is_patched = is_outermost and getattr(owner, name) is not call_writer
-        return _retry_conflicts(partial(getattr(owner, name) if is_patched else original, *args, **options))
+        with enter_write():
+            return _retry_conflicts(
+                partial(getattr(owner, name) if is_patched else original, *args, **options)
+            )
 
     setattr(owner, name, call_writer)
 
 
-def _wrap_writers(qualified_names: list[str], module: ModuleType) -> None:
+def _wrap_writers(qualified_names: list[str], enter_write: WriteContext, module: ModuleType) -> None:
     for qualified_name in qualified_names:
         class_name, _, name = qualified_name.rpartition(".")
-        _wrap_writer(getattr(module, class_name) if class_name else module, name)
+        _wrap_writer(getattr(module, class_name) if class_name else module, name, enter_write)
 
 
-def install_writer_hooks() -> None:
+def install_writer_hooks(enter_write: WriteContext) -> None:
+    """Each write runs inside the context enter_write()."""
     for module_name, qualified_names in _WRITER_NAMES.items():
-        wrapt.register_post_import_hook(partial(_wrap_writers, qualified_names), module_name)
+        wrapt.register_post_import_hook(partial(_wrap_writers, qualified_names, enter_write), module_name)

@@ -121,7 +121,7 @@ class FileReadDetector:
         self._enter_import = enter_import
         list_installed_directories()  # Its reads must not count as those of a task.
         self.counters = IoCounterReader()
-        self._accesses: FileAccesses | None = None
+        self.accesses: FileAccesses | None = None
         self._start_counters = IoCounters()
         self._can_write = False
         self._user_module_names: Collection[str] = ()
@@ -142,11 +142,11 @@ class FileReadDetector:
     ) -> None:
         self._user_module_names = user_module_names
         self._start_counters = self.counters.read_counters()
-        self._accesses = FileAccesses(named_paths, time.time())
+        self.accesses = FileAccesses(named_paths, time.time())
         self._can_write = can_write
 
     def stop_watching(self) -> FileAccesses:
-        accesses, self._accesses = self._accesses, None
+        accesses, self.accesses = self.accesses, None
         assert accesses is not None
         counters = self.counters.read_counters()
         has_read = counters.read_count > self._start_counters.read_count
@@ -178,11 +178,11 @@ class FileReadDetector:
 
         @wraps(function)
         def record_and_call(path: Any, *arguments: Any, **keywords: Any) -> Any:
-            if self._accesses is not None and not self.pause_depth and keywords.get("dir_fd") is None:
+            if self.accesses is not None and not self.pause_depth and keywords.get("dir_fd") is None:
                 if is_polling_for_file():
-                    self._accesses.polled_paths.add(_make_absolute_path(path))
+                    self.accesses.polled_paths.add(_make_absolute_path(path))
                 else:
-                    self._record_read(self._accesses, path, is_status=True)
+                    self._record_read(self.accesses, path, is_status=True)
             return function(path, *arguments, **keywords)
 
         for module in (os, posix):
@@ -208,8 +208,8 @@ class FileReadDetector:
                     module = find_and_load(name, *arguments)
                 finally:
                     self._is_importing = False
-            if self._accesses is not None and is_user_module(name):
-                self._accesses.read_paths.add(getattr(module, "__file__", None) or os.curdir)
+            if self.accesses is not None and is_user_module(name):
+                self.accesses.read_paths.add(getattr(module, "__file__", None) or os.curdir)
             return module
 
         return import_unwatched
@@ -235,7 +235,7 @@ class FileReadDetector:
             signal.raise_signal(signal.SIGSYS)  # A read consumes data, so the task stops as at any effect.
 
     def _handle_audit_event(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if event not in _WATCHED_EVENTS or (accesses := self._accesses) is None:
+        if event not in _WATCHED_EVENTS or (accesses := self.accesses) is None:
             return
         if event == "open" and arguments[2] & os.O_TRUNC:
             _check_truncation(arguments[0])
