@@ -182,6 +182,22 @@ def test_a_quasi_random_sequence_is_rejected_unless_each_tile_selects_its_part(c
     np.testing.assert_array_equal(points, engine.random(TILE_COUNT)[:, 0])
 
 
+@pytest.mark.parametrize("name", ["Sobol", "Halton", "LatinHypercube"])
+def test_a_quasi_random_engine_of_one_item_continues(client, name):
+    def draw_points(engine):
+        return engine.random(2).tolist()
+
+    engines, references = ([getattr(scipy.stats.qmc, name)(1, seed=seed) for seed in (1, 2)] for _ in "ab")
+    for _ in range(2):
+        assert ro.map(draw_points, engines) == list(map(draw_points, references))
+    assert draw_points(engines[0]) == draw_points(references[0])
+
+
+def test_a_quasi_random_engine_that_items_share_is_rejected(client):
+    with pytest.raises(RuntimeError, match="all blocks would draw the same numbers"):
+        ro.map(lambda engine: engine.random(2), [scipy.stats.qmc.Sobol(1, seed=1)] * 2)
+
+
 def test_items_that_share_a_generator_draw_distinct_numbers(client):
     generator = np.random.default_rng(0)
 

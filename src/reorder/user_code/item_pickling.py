@@ -27,7 +27,7 @@ from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, SCALAR_TYPES, i
 from reorder.user_code.random_streams import is_global_generator, reduce_generator
 from reorder.user_code.reductions import list_function_arguments, reject_file_handle
 from reorder.user_code.substitutes import CapturedSet
-from reorder.user_code.user_modules import get_package_name, is_user_code
+from reorder.user_code.user_modules import get_imported_module, get_package_name, is_user_code
 
 _PICKLING_PACKAGES = sys.stdlib_module_names | {"cloudpickle", "numpy", "reorder"}
 """An item names their definitions itself, so that a retry with other types of data has the same kernel."""
@@ -114,6 +114,8 @@ class _ItemPickler(CodePickler):
 
     def reducer_override(self, value: Any) -> Any:
         reject_file_handle(value, "an argument of a task")
+        if (qmc := get_imported_module("scipy.stats.qmc")) and issubclass(type(value), qmc.QMCEngine):
+            self._generators.append(value)
         reduction = super().reducer_override(value)
         if reduction is NotImplemented and is_callback_registry(value):
             return round_callback_counter(value.__reduce_ex__(5))
@@ -158,7 +160,17 @@ def pickle_item(
 
 
 def list_generator_states(generators: Sequence[Any]) -> list[tuple[Any, Any]]:
-    return [(generator, generator.__reduce__()[2]) for generator in generators]
+    """A quasi-random engine has no __setstate__. Its bound methods would refer to a copy of it."""
+    return [
+        (item, item.__reduce__()[2])
+        if hasattr(item, "__setstate__")
+        else (item, {name: value for name, value in vars(item).items() if not callable(value)})
+        for item in generators
+    ]
+
+
+def restore_generator(generator: Any, state: Any) -> None:
+    (getattr(generator, "__setstate__", None) or vars(generator).update)(state)
 
 
 def find_common_generators(items: Sequence[PickledItem]) -> set[int]:
@@ -182,7 +194,7 @@ def load_item(data: bytes, shared_values: Sequence[Any]) -> tuple[Any, list[Any]
     unpickler = _ItemUnpickler(data, shared_values)
     item, (states, named_paths) = unpickler.load(), unpickler.load()
     for generator, state in states:
-        generator.__setstate__(state)
+        restore_generator(generator, state)
     return item, [generator for generator, _ in states], named_paths
 
 

@@ -19,7 +19,7 @@ from reorder.primitives.payload import Payload, pack_importable
 from reorder.primitives.stage import AxisMap, Operand
 from reorder.protocol.grid import encode_chunks
 from reorder.protocol.version import encode_dtype
-from reorder.user_code.item_pickling import load_item
+from reorder.user_code.item_pickling import load_item, restore_generator
 from reorder.user_code.reductions import PickledCall
 from reorder.user_code.sentinels import sent_markers
 
@@ -102,7 +102,7 @@ def map_items(
         while pickled_results:  # Each pickle is freed once it is loaded.
             index, results[index], states = decode_result(pickled_results.pop())
             for generator, state in zip(packed_items[index].generators, states, strict=True):
-                generator.__setstate__(state)
+                restore_generator(generator, state)
     return [results[index] for index in range(len(pickled_items))]
 
 
