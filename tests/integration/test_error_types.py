@@ -62,3 +62,18 @@ def test_context_manager_can_suppress_an_error():
     with record_error(errors := []) as value:
         raise KeyError(value)
     assert [error.args for error in errors] == [(1,)]
+
+
+@pytest.mark.parametrize("error_type", [StopIteration, RangeError])
+@pytest.mark.parametrize("method_name", ["to_zarr", "to_netcdf"])
+def test_error_of_a_reader_keeps_its_type_in_a_write(client, tmp_path, error_type, method_name):
+    class FailingArray(xr.backends.BackendArray):
+        shape, dtype = (200_000,), np.dtype(float)
+
+        def __getitem__(self, key):
+            raise error_type(1)
+
+    values = xr.core.indexing.LazilyIndexedArray(FailingArray())
+    dataset = xr.Dataset({"rain": xr.Variable("time", values)}).chunk(time=100_000)
+    with pytest.raises(error_type):
+        getattr(dataset, method_name)(tmp_path / "rain")

@@ -7,7 +7,7 @@ import json
 import tempfile
 import threading
 from collections.abc import Callable, Collection, Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from math import prod
 from typing import Any, NamedTuple, Protocol
@@ -44,6 +44,7 @@ from reorder.files.zarr_opening import make_source
 from reorder.files.zarr_overlay import OverlayStore
 from reorder.files.zarr_sink import ZarrSink
 from reorder.files.zarr_source import ZarrSource
+from reorder.primitives.contexts import contextmanager
 from reorder.primitives.expressions import Source
 from reorder.primitives.payload import pack_object
 from reorder.protocol.grid import Region, get_region_shape

@@ -2,7 +2,7 @@
 
 from _thread import RLock
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, nullcontext
+from contextlib import nullcontext
 from functools import partial
 from operator import setitem
 from typing import Any, TypeVar
@@ -38,6 +38,7 @@ from reorder.errors import (
     LaunchCancelledError,
     SourceChangedError,
 )
+from reorder.primitives.contexts import contextmanager
 from reorder.primitives.expressions import (
     Expression,
     Reader,

@@ -3,7 +3,7 @@
 import secrets
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from typing import Any, Literal, cast
 
 import numpy as np
@@ -43,6 +43,7 @@ from reorder.files.checkpoints.restoring import add_refill_sources, find_restore
 from reorder.files.checkpoints.threads import RequestPool
 from reorder.files.sessions import WriteBarrier
 from reorder.primitives.block_store import BlockStore
+from reorder.primitives.contexts import contextmanager
 from reorder.primitives.expressions import Strided
 from reorder.primitives.tiling import fit_tiles
 from reorder.protocol.grid import make_full_region

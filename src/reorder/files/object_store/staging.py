@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Collection, Hashable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from functools import partial
 from itertools import count
 from typing import Any
@@ -44,6 +44,7 @@ from reorder.files.zarr_keys import (
     is_foreign_entry,
     is_metadata_key,
 )
+from reorder.primitives.contexts import contextmanager
 
 _MARKER_NAME = "active"
 """Is removed before the other objects of an attempt, so that its owner never publishes a part of them."""

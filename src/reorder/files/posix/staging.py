@@ -15,7 +15,7 @@ import stat
 import threading
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -48,6 +48,7 @@ from reorder.files.posix.publication import (
 )
 from reorder.files.posix.renames import rename_path
 from reorder.files.zarr_keys import STAGING_PREFIX, get_publication_rank, is_foreign_entry
+from reorder.primitives.contexts import contextmanager
 from reorder.primitives.nfs import revalidate_directories
 
 _MAX_NAME_BYTES = 128

@@ -3,7 +3,6 @@
 import asyncio
 import os
 from collections.abc import Callable, Collection, Iterator, Sequence
-from contextlib import contextmanager
 
 from zarr.abc.store import Store
 from zarr.storage import LocalStore, MemoryStore, StorePath
@@ -12,6 +11,7 @@ from reorder.files.chunk_files import check_versions
 from reorder.files.posix.filesystem import sync_tree
 from reorder.files.posix.recorded_files import FileVersion, list_file_versions
 from reorder.files.posix.staging import Attempt, StagedFileWriter, begin_attempt, list_staged_names
+from reorder.primitives.contexts import contextmanager
 
 
 class DirectoryStagingArea:

@@ -6,13 +6,14 @@ old values, until the dataset is closed or xarray's cache evicts the handle.
 
 import os
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, NoReturn
 from weakref import WeakKeyDictionary, WeakSet, WeakValueDictionary
 
 from reorder.errors import SourceChangedError
 from reorder.files.posix.fingerprints import FileFingerprint
+from reorder.primitives.contexts import contextmanager
 
 file_managers: WeakKeyDictionary[Any, FileFingerprint] = WeakKeyDictionary()
 """xarray's file managers that read a local file."""
