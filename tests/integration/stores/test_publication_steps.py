@@ -38,6 +38,8 @@ def create_target(url, options, monkeypatch):
     write_values({"store": MemoryStore(objects := {})}, OLD_VALUES)
 
     def create_target(index, has_old_store):
+        if index:  # The time of each listing in moto grows with the whole bucket.
+            wait_for(make_store_client(f"{url}{index - 1}", options).store.clear())
         if has_old_store:
             contents = {f"{url}{index}/{key}": data.to_bytes() for key, data in objects.items()}
             s3fs.S3FileSystem(**options).pipe(contents)
