@@ -84,9 +84,12 @@ def _is_plain_instance(value: object) -> bool:
 def _list_passed_names(code: CodeType) -> set[str]:
     """Return the variables and attributes whose values code uses other than to access an attribute."""
     pairs = pairwise(item for part in iterate_code(code) for item in dis.get_instructions(part))
-    loads = [first for first, second in pairs if not second.opname.endswith(("_ATTR", "_METHOD"))]
-    values = [item.argval for item in loads if "LOAD" in item.opname and item.opname != "LOAD_CONST"]
-    return {name for value in values for name in (value if type(value) is tuple else [value])}
+    names: set[str] = set()
+    for first, second in pairs:
+        if "LOAD" in first.opname and "CONST" not in first.opname:
+            loaded = first.argval if type(first.argval) is tuple else [first.argval]  # It can load two.
+            names.update(loaded[:-1] if second.opname.endswith(("_ATTR", "_METHOD")) else loaded)
+    return names
 
 
 class _DigestPickler(cloudpickle.Pickler):  # type: ignore[misc]
