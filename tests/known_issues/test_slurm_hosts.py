@@ -15,14 +15,15 @@ import pytest
 import reorder as ro
 from reorder.coordinator.admin import wait_for_members
 from reorder.transport.credentials import read_connection_file
-from tests.slurm_support import ROOT_DIRECTORY, run_with_slurm, start_slurm
+from tests.slurm_support import ROOT_DIRECTORY, describe_failure, run_with_slurm, start_slurm
 from tests.support import wait_until
 
 
 def crash_processes(roots):
+    """None of them can react. Children die first, because a stopped orphan gets SIGHUP and SIGCONT."""
     processes = [process for root in roots for process in (root, *root.children(recursive=True))]
-    for signal_number in (signal.SIGSTOP, signal.SIGKILL):  # None of them can react.
-        for process in processes:
+    for signal_number, ordered_processes in ((signal.SIGSTOP, processes), (signal.SIGKILL, processes[::-1])):
+        for process in ordered_processes:
             with suppress(psutil.NoSuchProcess):
                 process.send_signal(signal_number)
 
@@ -65,8 +66,11 @@ def run_job(directory, submitter, victim):
         set_host_down(victim)
     time.sleep(8)
     subprocess.run(["squeue", "--noheader", "--format=%T"], check=True)
-    with suppress(FileNotFoundError, ro.ClusterError), ro.connect("cluster.json") as client:
-        print(f"sum={int(client.get_published('x').sum())}")
+    try:
+        with ro.connect("cluster.json") as client:
+            print(f"sum={int(client.get_published('x').sum())}")
+    except (FileNotFoundError, ro.ClusterError) as error:
+        print(repr(error))
 
 
 @pytest.mark.long
@@ -88,7 +92,7 @@ def test_job_survives_the_failure_of_one_host(tmp_path, submitter, victim):
     output = run_with_slurm(
         "tests.known_issues.test_slurm_hosts", tmp_path, submitter, victim, directory=tmp_path
     )
-    assert "RUNNING" in output and "sum=499500" in output
+    assert "RUNNING" in output and "sum=499500" in output, describe_failure(output, tmp_path)
 
 
 if __name__ == "__main__":
