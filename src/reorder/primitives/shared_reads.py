@@ -17,12 +17,15 @@ from reorder.primitives.expressions import (
     is_kernel,
     is_map,
     iterate_nodes,
+    make_map,
 )
 from reorder.primitives.expressions.file_reads import count_cell_elements, count_decoded_elements
 from reorder.primitives.layout import count_leaf_elements
+from reorder.primitives.payload import pack_importable
 from reorder.primitives.planning import plan_tile_loop
 from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.remote import needs_connection
+from reorder.primitives.scratch_arrays import select_values
 from reorder.primitives.stage import Loop, Operand
 from reorder.primitives.stencils import find_stencil_inputs
 from reorder.protocol.grid import (
@@ -34,6 +37,7 @@ from reorder.protocol.grid import (
     is_empty_region,
     merge_regions,
 )
+from reorder.protocol.version import encode_dtype
 
 MAX_READ_AMPLIFICATION = 2.0
 """Tasks read a file directly if they decode each chunk at most this often on average."""
@@ -81,6 +85,21 @@ def has_map(expression: Expression) -> bool:
 
 def needs_confinement(node: Expression) -> bool:
     return type(node) is Blockwise and node.call.needs_confinement
+
+
+def make_gated_read(source: Expression, gate: Expression) -> Expression:
+    """Return the values of source, for tasks that start once gate exists."""
+    return make_map(source.shape, encode_dtype(source.dtype), (source, gate), pack_importable(select_values))
+
+
+def _is_interior(node: Expression) -> bool:
+    """Return whether the candidates are inside node. A buffer inside a gated read would lack its gate."""
+    if is_map(node) and node.instructions[0].function.data == pack_importable(select_values).data:
+        return False
+    # The error of a map belongs to a tile of the stage, and not to a chunk of a buffer.
+    return has_kernel(node) or (
+        has_source(node) and (has_map(node) or 0 < 2 * count_leaf_elements(node) <= prod(node.shape))
+    )
 
 
 def _find_exchanged_operands(node: Expression) -> list[Expression]:
@@ -145,10 +164,7 @@ class SharedReads:
         if needs_confinement(node) and not is_confined:
             self._require_node(node)
             is_confined = True
-        # The error of a map belongs to a tile of this stage, and not to a chunk of a buffer.
-        if has_kernel(node) or (
-            has_source(node) and (has_map(node) or 0 < 2 * count_leaf_elements(node) <= prod(node.shape))
-        ):
+        if _is_interior(node):
             self._interior_ids.add(id(node))
             for child in _find_exchanged_operands(node):
                 self.nodes[self.get_key(child)] = child

@@ -26,12 +26,11 @@ from reorder.primitives.expressions import (
     Stored,
     Strided,
     get_structure_key,
-    make_map,
 )
 from reorder.primitives.payload import pack_importable
 from reorder.primitives.planning import get_output_blocks, plan_ordered_loop, plan_tile_loop
 from reorder.primitives.recomputation import get_digest_layout
-from reorder.primitives.scratch_arrays import ScratchArray, WriterPayload, select_values
+from reorder.primitives.scratch_arrays import ScratchArray, WriterPayload
 from reorder.primitives.scratch_layout import ScratchLayout
 from reorder.primitives.shared_reads import (
     SharedReads,
@@ -39,6 +38,7 @@ from reorder.primitives.shared_reads import (
     get_loop_box,
     get_operand_blocks,
     is_operand_amplified,
+    make_gated_read,
     needs_confinement,
 )
 from reorder.primitives.shuffle_levels import plan_shuffle
@@ -132,11 +132,8 @@ class ScratchPlanner(PassPlanner):
             values = make_region_view(node, region)
             ranges = slice_grid(_find_task_grid(shared, stage, key), region)
             source, markers = self._shuffle_expression(values, ranges, budget, is_result=False)
-            gate = Stored(self._join_markers(markers))
-            result: Expression = make_map(
-                source.shape, source.dtype_code, (source, gate), pack_importable(select_values)
-            )
-            skipped_keys.update(map(get_structure_key, (source, result)))
+            result = make_gated_read(source, Stored(self._join_markers(markers)))
+            skipped_keys.add(get_structure_key(result))
             if result.shape != node.shape:
                 # No task reads the other elements.
                 zero = Literal((), source.dtype_code, pack_importable(np.zeros((), node.dtype)))
