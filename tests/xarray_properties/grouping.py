@@ -103,6 +103,13 @@ def transform_groups(draw):
     )()
 
 
+@register_property("DataArrayGroupByBase.map", "DatasetGroupByBase.map", "DatasetResample.map")
+def map_groups(draw):
+    data = draw.distribute(draw.draw_object(["f8", "i4"]))
+    grouped = draw.choose(lambda: data.groupby("time.month"), lambda: data.resample(time="YS"))()
+    return grouped.map(lambda data, factor, group: factor * data.max("time") + group, (2,), group=1)
+
+
 @register_property(seed_count=30)
 def reduce_with_absent_groups(draw):
     """xarray without flox raises for an empty listed group. The reference omits it and reindexes."""

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple, cast
 
 import numpy as np
 
+from reorder.driver.frontend.group_scopes import GroupScope, active_group_scopes
 from reorder.primitives.expressions import Expression, Literal, Source, Stored, iterate_leaves
 from reorder.protocol.grid import Region, is_empty_region, merge_regions
 from reorder.protocol.version import Version
@@ -33,6 +34,8 @@ class PassedArray(NamedTuple):
     dimensions: tuple[Hashable, ...] | None = None
     reversed_view: Expression | None = None
     """If it is a view with a negative step: the same view of a placeholder for its register."""
+    group_scopes: tuple[GroupScope, ...] = ()
+    """The calls by GroupBy.map that enclose the call, innermost first."""
 
 
 @singledispatch
@@ -61,6 +64,10 @@ def capture_arguments(frame: FrameType) -> list[PassedArray]:
         arguments = [
             item for name in code.co_varnames[start:count] for item in find_arrays(variables.get(name), 3)
         ]
+        if scopes := tuple(
+            [item for item in active_group_scopes.get() if item.caller_id != id(frame.f_back)]
+        ):
+            arguments = [item._replace(group_scopes=scopes) for item in arguments]
         variables[_CACHE_KEY] = arguments
     return cast(list[PassedArray], arguments)
 

@@ -5,18 +5,20 @@ import dis
 import linecache
 import sys
 from collections import deque
-from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from operator import setitem
 from textwrap import shorten
 from typing import Any, Protocol
 from weakref import ref
 
+import numpy as np
 from numpy.typing import NDArray
 
 from reorder.driver.call_site import get_source_name
 from reorder.driver.frontend.atomic import Step, apply_steps
 from reorder.driver.frontend.failed_launch import FailedLaunch
+from reorder.driver.frontend.group_scopes import GroupScope, IndexedObject, Indexers
 from reorder.driver.frontend.registers import PUBLISHED_PREFIX, Retention
 from reorder.driver.launch import Origin, Register
 from reorder.errors import DiscardedArrayError, SourceChangedError
@@ -71,8 +73,8 @@ class Fault:
     tile_slices: tuple[slice, ...] | None = None
     """The failing task's region of the first array argument that it reads, as the user passed it."""
     remote_traceback: str = ""
-    indexers: dict[Hashable, slice] | None = None
-    """tile_slices by dimension name, if the argument is an xarray object."""
+    indexers: Indexers | None = None
+    """tile_slices by dimension name, if the argument is an xarray object. See also leave_ended_groups."""
     output: str = ""
     """What the failing task printed, logged and warned. After an executor crash, also its Python stack."""
     _rerun: Callable[[], Any] | None = None
@@ -84,6 +86,9 @@ class Fault:
     """Value.views at the rollback point, by register key."""
     _retention: Retention = field(default_factory=lambda: Retention([], {}))
     _has_offered_arrays: bool = False
+    _indexed_object: IndexedObject | None = None
+    _group_scopes: tuple[GroupScope, ...] = ()
+    """Those that indexers have not been translated out of."""
 
     @property
     def inputs(self) -> tuple[NDArray[Any], ...]:
@@ -338,6 +343,18 @@ def locate_tile(fault: Fault, launch: FailedLaunch, tile: int) -> None:
         fault.tile_slices = get_region_slices(region)
         if argument is not None and argument.dimensions is not None:
             fault.indexers = dict(zip(argument.dimensions, fault.tile_slices, strict=True))
+            sizes = dict(zip(argument.dimensions, argument.shape, strict=True))
+            fault._indexed_object = IndexedObject(sizes, [argument.expression])
+            fault._group_scopes = argument.group_scopes
+            leave_ended_groups(fault)
+
+
+def leave_ended_groups(fault: Fault) -> None:
+    """Make the indexers refer to the grouped object of each function of GroupBy.map that has ended."""
+    while fault._group_scopes and not (scope := fault._group_scopes[0]).is_active:
+        assert fault.indexers is not None and fault._indexed_object is not None
+        scope.translate_indexers(fault.indexers, fault._indexed_object)
+        fault._indexed_object, fault._group_scopes = scope.grouped, fault._group_scopes[1:]
 
 
 def describe_line(filename: str, lineno: int) -> str:
@@ -362,7 +379,13 @@ def describe_region(fault: Fault) -> str:
         return f"item {fault.tile_index[0]}"
     if fault.tile_slices is None:
         return f"tile {fault.tile_index} of an intermediate result"
-    ranges = [f"{item.start}:{item.stop}" for item in fault.tile_slices]
+    ranges = list(map(_describe_indexer, fault.tile_slices))
     if fault.indexers is not None:
-        ranges = [f"{dimension}={text}" for dimension, text in zip(fault.indexers, ranges, strict=True)]
+        ranges = [f"{dimension}={_describe_indexer(item)}" for dimension, item in fault.indexers.items()]
     return f"tile {fault.tile_index} = [{', '.join(ranges)}]"
+
+
+def _describe_indexer(indexer: slice | NDArray[Any]) -> str:
+    if isinstance(indexer, slice):
+        return f"{indexer.start}:{indexer.stop}"
+    return np.array2string(indexer, threshold=4, edgeitems=2, separator=", ")
