@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any, Literal, Self, overload
 import numpy as np
 
 from reorder.array.core.array import Array
-from reorder.array.core.lowering import create_array, make_literal
+from reorder.array.core.lowering import MAX_LITERAL_BYTES, create_array, make_literal
 from reorder.array.core.stored_operands import list_stored_operands
 from reorder.array.core.views import ComponentView, ReshapeView, StridedView, apply_view
 from reorder.coordinator.directory_ids import fetch_directory_ids
@@ -381,9 +381,13 @@ class Client:
                 array = prepare_publication(array)
                 publish_values(self.session, name, [(array.get_expression(), array.tiles)], allow_references)
             return
-        pickled, arrays = importlib.import_module("reorder.xarray.publishing").split_object(array)
+        pickled, arrays = importlib.import_module("reorder.xarray.publishing").split_object(
+            array, self.session
+        )
         header = make_literal(np.frombuffer(pickled, np.uint8))
         with self.session.get_lock():
+            if len(pickled) > MAX_LITERAL_BYTES:
+                self.session.commit()  # If the catalog refuses the header, no earlier launch is rolled back.
             arrays = list(map(prepare_publication, arrays))
             values = [(item.get_expression(), item.tiles) for item in arrays]
             publish_values(

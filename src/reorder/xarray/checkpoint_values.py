@@ -30,7 +30,7 @@ from reorder.array.core.lowering import upload_array
 from reorder.driver.frontend.session import Session
 from reorder.protocol.grid import Grid, decode_chunks
 from reorder.protocol.version import decode_dtype, encode_dtype
-from reorder.xarray.publishing import prepare_object
+from reorder.xarray.publishing import UploadedArray, prepare_object
 from reorder.xarray.stored_objects import create_data_array, create_dataset, create_tree, reduce_object
 
 MAX_INLINE_BYTES = 4096
@@ -313,6 +313,8 @@ class ValueEncoder:
         if isinstance(value, dict):
             items = [(key, item, f"{path}/{key}") for key, item in value.items()]
             return ["dict", *[self.encode_value(part, path) for *pair, path in items for part in pair]]
+        if isinstance(value, UploadedArray):
+            return ["numpy_array", self._add_array(value, path)]
         if isinstance(value, Array) and not value.dtype.hasobject:
             return ["array", self._add_array(value, path), value.tiles]
         if description := self._describe_value(value, path):

@@ -3,7 +3,7 @@
 import io
 import sys
 import warnings
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from datetime import timedelta, timezone
 from typing import Any
@@ -14,7 +14,7 @@ import numpy as np
 import xarray as xr
 
 from reorder.array.core.array import Array
-from reorder.array.core.lowering import make_literal
+from reorder.array.core.lowering import MAX_LITERAL_BYTES, make_literal, upload_array
 from reorder.array.core.reading import evaluate_on_driver
 from reorder.driver.frontend import publication
 from reorder.driver.frontend.session import Session
@@ -23,10 +23,16 @@ from reorder.files.object_store.credentials import is_store_or_file_system
 from reorder.primitives.exceptions import ClassPreservingUnpickler
 from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.tiling import make_single_tile
-from reorder.xarray.objects import get_variables, is_distributed
+from reorder.xarray.objects import Labelled, get_variables, is_distributed
 from reorder.xarray.stored_objects import reduce_object
 
 _PORTABLE_PACKAGES = sys.stdlib_module_names | {"cftime", "numpy", "pandas", "pyarrow", "reorder", "xarray"}
+
+
+class UploadedArray(Array):
+    """The values of a NumPy variable, which are on the nodes because the catalog has little space."""
+
+    __slots__ = ()
 
 
 class _ArrayPickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -37,6 +43,7 @@ class _ArrayPickler(cloudpickle.Pickler):  # type: ignore[misc]
         return super().reducer_override(value) if reduced is NotImplemented else reduced
 
     def persistent_id(self, value: object) -> int | None:
+        """Return the index of an Array, and the complement of the index of an UploadedArray."""
         if is_store_or_file_system(value):
             raise TypeError(
                 f"the object refers to a {type(value).__name__}, which could hold credentials, so it is not "
@@ -45,14 +52,16 @@ class _ArrayPickler(cloudpickle.Pickler):  # type: ignore[misc]
         if not isinstance(value, Array):
             return None
         self.arrays.append(value)
-        return len(self.arrays) - 1
+        index = len(self.arrays) - 1
+        return ~index if isinstance(value, UploadedArray) else index
 
 
 class _ArrayUnpickler(ClassPreservingUnpickler):
     arrays: Sequence[Array]
+    load_upload: Callable[[Array], Any]
 
-    def persistent_load(self, index: int) -> Array:
-        return self.arrays[index]
+    def persistent_load(self, index: int) -> Any:
+        return self.load_upload(self.arrays[~index]) if index < 0 else self.arrays[index]
 
 
 class _OmittedObject(xr.Index):
@@ -76,10 +85,31 @@ class _PortableUnpickler(_ArrayUnpickler):
         return _OmittedObject
 
 
-def split_object(data: object) -> tuple[bytes, list[Array]]:
+def split_object(data: object, session: Session | None = None) -> tuple[bytes, list[Array]]:
+    """With session, the large NumPy variables are uploaded, and are among the arrays."""
     if not isinstance(data, xr.DataArray | xr.Dataset | xr.DataTree):
         raise TypeError(f"publish takes an Array, DataArray, Dataset or DataTree, not {type(data).__name__}")
-    return _dump_object(prepare_object(data))
+    prepared = prepare_object(data)
+    if session is not None:
+        for item in prepared.subtree if isinstance(prepared, xr.DataTree) else [prepared]:
+            _upload_variables(session, item.dataset if isinstance(item, xr.DataTree) else item)
+    return _dump_object(prepared)
+
+
+def _upload_variables(session: Session, data: Labelled) -> None:
+    for name, variable in get_variables(data).items():
+        if name in data.xindexes or isinstance(variable, xr.IndexVariable):
+            continue
+        if (
+            type(values := variable.data) is np.ndarray
+            and not values.dtype.hasobject
+            and values.nbytes > MAX_LITERAL_BYTES
+        ):
+            variable.data = _mark_upload(upload_array(session, "publish", values))
+
+
+def _mark_upload(array: Array) -> UploadedArray:
+    return UploadedArray.from_register(array.register)
 
 
 def prepare_object(data: xr.DataArray | xr.Dataset | xr.DataTree) -> Any:
@@ -97,18 +127,23 @@ def prepare_object(data: xr.DataArray | xr.Dataset | xr.DataTree) -> Any:
 
 
 def get_published(session: Session, name: str) -> Any:
-    return join_registers(*publication.copy_values(session, name))
+    return join_registers(*publication.copy_values(session, name), Array.compute)
 
 
-def join_registers(registers: list[Register], is_object: bool) -> Any:
+def join_registers(
+    registers: list[Register], is_object: bool, load_upload: Callable[[Array], Any] = _mark_upload
+) -> Any:
     first, *arrays = map(Array.from_register, registers)
-    return join_object(evaluate_on_driver(first.get_expression()).tobytes(), arrays) if is_object else first
+    if not is_object:
+        return first
+    return join_object(evaluate_on_driver(first.get_expression()).tobytes(), arrays, load_upload)
 
 
 def publish_references(session: Session, values: Mapping[str, Any]) -> None:
     """Publish each value under its name without reading its files. A value of another type publishes none."""
     parts = {
-        name: None if isinstance(value, Array) else split_object(value) for name, value in values.items()
+        name: None if isinstance(value, Array) else split_object(value, session)
+        for name, value in values.items()
     }
     with session.get_lock():
         for name, part in parts.items():
@@ -132,12 +167,17 @@ def _clean_encoding(encoding: dict[Any, Any]) -> None:
         encoding["source"] = remove_credentials(source)
 
 
-def join_object(pickled: bytes, arrays: Sequence[Array]) -> Any:
-    """After an upgrade, omit the attributes, encodings and indexes whose classes may have changed."""
+def join_object(
+    pickled: bytes, arrays: Sequence[Array], load_upload: Callable[[Array], Any] = lambda array: array
+) -> Any:
+    """load_upload converts those of arrays that were NumPy variables.
+
+    After an upgrade, omit the attributes, encodings and indexes whose classes may have changed.
+    """
     try:
-        return _load_object(_ArrayUnpickler, pickled, arrays)
+        return _load_object(_ArrayUnpickler, pickled, arrays, load_upload)
     except Exception as error:
-        data = _load_object(_PortableUnpickler, pickled, arrays)
+        data = _load_object(_PortableUnpickler, pickled, arrays, load_upload)
         omitted_names: list[str] = []
         if isinstance(data, xr.DataTree):
             data = data.map_over_datasets(lambda dataset: _remove_omitted(dataset.copy(), omitted_names))
@@ -150,9 +190,14 @@ def join_object(pickled: bytes, arrays: Sequence[Array]) -> Any:
         return data
 
 
-def _load_object(unpickler_type: type[_ArrayUnpickler], pickled: bytes, arrays: Sequence[Array]) -> Any:
+def _load_object(
+    unpickler_type: type[_ArrayUnpickler],
+    pickled: bytes,
+    arrays: Sequence[Array],
+    load_upload: Callable[[Array], Any],
+) -> Any:
     unpickler = unpickler_type(io.BytesIO(pickled))
-    unpickler.arrays = arrays
+    unpickler.arrays, unpickler.load_upload = arrays, load_upload
     return unpickler.load()
 
 
