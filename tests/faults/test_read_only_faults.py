@@ -82,6 +82,23 @@ def test_lost_blocks_raise(cluster):
         x.compute()
 
 
+def test_earlier_failures_do_not_count_against_data_loss_timeout(cluster, monkeypatch):
+    """The holders were unreachable for longer than that timeout, and are then missing for one attempt."""
+    x = publish_values(cluster)
+    failures = [ro.DataLostError("no member holds block 0"), ro.ClusterError("the node is unreachable")]
+    wait_for_attempt = downloads.Downloader._wait_for_attempt
+
+    async def fail_attempt(self, attempt, *args):
+        if not failures:
+            return await wait_for_attempt(self, attempt, *args)
+        attempt.progress_time -= self.settings.data_loss_timeout + 1
+        return failures.pop()
+
+    monkeypatch.setattr(downloads.Downloader, "_wait_for_attempt", fail_attempt)
+    np.testing.assert_array_equal(x, VALUES)
+    assert not failures
+
+
 def test_bytes_are_discarded_unless_the_node_confirms_the_lease(cluster, monkeypatch):
     """The first attempt reads reused memory, and learns of its link's end only in place of the Pong."""
     x = publish_values(cluster)

@@ -154,6 +154,30 @@ def test_only_the_selected_parts_are_downloaded(writer, reader, pulls, monkeypat
     assert sorted(region[0] for _, region in pulls)[:2] == [(0, 6), (6, 8)]
 
 
+@pytest.mark.parametrize("shape", [(64, 32, 32), (65536,)])
+def test_unsorted_points_are_downloaded_in_batches(writer, reader, monkeypatch, shape):
+    values = np.random.default_rng(0).random(shape)
+    writer.publish("x", ro.asarray(values, chunks=(shape[0] // 16, *shape[1:])))
+    monkeypatch.setattr(pieces, "MAX_BATCH_BYTES", values.nbytes // 8)
+    reader.max_gather_bytes = values.nbytes // 4
+    x, key = (
+        reader.get_published("x"),
+        tuple(np.random.default_rng(1).integers(shape, size=(40, 50, len(shape))).T),
+    )
+    np.testing.assert_array_equal(x[key], values[key])
+    np.testing.assert_array_equal(x[key][5:, ::2].T, values[key][5:, ::2].T)
+
+
+def test_unsorted_series_are_downloaded_in_batches(writer, reader, monkeypatch):
+    values = np.random.default_rng(0).random((6, 128, 128))
+    writer.publish("x", ro.asarray(values, chunks=(-1, 16, 32)))
+    monkeypatch.setattr(pieces, "MAX_BATCH_BYTES", values.nbytes // 64)
+    reader.max_gather_bytes = values.nbytes // 12
+    rows, columns = np.random.default_rng(1).integers(128, size=(2, 1000))
+    actual = reader.get_published("x")[:, rows, columns][1:4, 10:]
+    np.testing.assert_array_equal(actual, values[1:4, rows[10:], columns[10:]])
+
+
 def test_xarray_objects_load_lazily(writer, reader, pulls):
     expected = make_dataset()
     dataset = expected.chunk(time=2)

@@ -180,7 +180,7 @@ class Downloader:
         self, pieces: Sequence[Reads], position: HistoryPosition, is_cancelled: threading.Event
     ) -> list[Reader]:
         version_ids = {int(version.id) for reads in pieces for version, _ in reads}
-        request, failure_time = CatalogRequest(None, sorted(version_ids), position), None
+        request, failure_time, loss_time = CatalogRequest(None, sorted(version_ids), position), None, None
 
         async def fetch_view() -> View:
             excerpt, view = await self._query_leader(request, is_cancelled)
@@ -203,8 +203,11 @@ class Downloader:
                     return [item.reader for item in attempt.requests]
                 error, failure_time = failure, failure_time or attempt.progress_time
             failure_time = failure_time or time.monotonic()
-            name = "data_loss_timeout" if isinstance(error, DataLostError) else "recovery_timeout"
-            if time.monotonic() - failure_time > (timeout := getattr(self.settings, name)):
+            name, start_time = "recovery_timeout", failure_time
+            if isinstance(error, DataLostError):
+                loss_time = loss_time or time.monotonic()
+                name, start_time = "data_loss_timeout", loss_time
+            if time.monotonic() - start_time > (timeout := getattr(self.settings, name)):
                 raise type(error)(f"the download failed for {name}={timeout} seconds: {error}")
             await asyncio.sleep(RETRY_SECONDS)
 

@@ -32,6 +32,10 @@ def plan_batches(expression: Expression) -> Iterator[list[Piece]]:
     yield batch
 
 
+def is_oversized(batch: list[Piece]) -> bool:
+    return any(piece.transferred_bytes > MAX_BATCH_BYTES for piece in batch)
+
+
 def _make_piece(expression: Expression, region: Region) -> Piece:
     reads: Reads = []
     collect_reads(expression, region, reads)

@@ -35,7 +35,8 @@ from reorder.protocol.cluster import Binding, View, get_software_versions
 from reorder.protocol.coordination import CatalogExcerpt, CatalogRequest
 from reorder.protocol.grid import get_region_slices
 from reorder.read_only.downloads import Downloader
-from reorder.read_only.pieces import Piece, plan_batches
+from reorder.read_only.pieces import Piece, is_oversized, plan_batches
+from reorder.read_only.point_order import load_unsorted_points
 
 MAX_DECODE_ATTEMPTS = 20
 
@@ -142,9 +143,14 @@ class PublishedValues:
                 f"the writing client must call publish({self.name!r}, array.persist())"
             )
         self._check_size(expression, get_nbytes(expression))
+        batches = list(plan_batches(expression))
+        if any(map(is_oversized, batches)) and (
+            loaded := load_unsorted_points(expression, self.read_expression)
+        ):
+            return self.read_expression(loaded)
         values = np.empty(expression.shape, expression.dtype)
         try:
-            for batch in plan_batches(expression):
+            for batch in batches:
                 self._check_size(expression, max(piece.transferred_bytes for piece in batch))
                 for piece, reader in zip(batch, self._download_batch(batch), strict=True):
                     target = slice_array(values, get_region_slices(piece.region))
