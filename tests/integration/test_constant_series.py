@@ -69,7 +69,8 @@ def test_covariance_is_zero(field):
 @pytest.mark.long
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sum is rounded, and std is exactly 0")
 def test_anomaly_from_a_sum_has_a_finite_ratio_to_std(client):
-    array = ro.asarray(np.tile([-1.8, 271.35, 273.15, 0.1, 35.2], (60, 1)), chunks=(13, 5))
+    """No float64 divided by 60 is 273.23, so a more accurate sum cannot pass."""
+    array = ro.asarray(np.tile([-1.8, 271.35, 273.15, 273.23, 0.1, 35.2], (60, 1)), chunks=(13, 6))
     assert not np.isinf((array - array.sum(axis=0) / 60) / array.std(axis=0)).any()
 
 
