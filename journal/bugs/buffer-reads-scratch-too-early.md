@@ -13,5 +13,5 @@
 
 | Suspicion | Result |
 | --- | --- |
-| A buffer reads the zeros that `_spill_inputs` puts around the region that it writes | No result can depend on them: the region is the bounding box of all that the stage reads of that node, through whole tiles of the kernels above it. A merged buffer region could at most compute unused elements from them. 158 programs put a logarithm and a permutation between two lazy kernels, and read two distant ranges. 31 had the zeros, and none had a wrong value or a warning. The plans of 22 of those were searched, and no block reads a zero. The code is unchanged |
+| A buffer reads the zeros that `_spill_inputs` puts around the region that it writes | No result can depend on them: the region is the bounding box of all that the stage reads of that node, through whole tiles of the kernels above it. A merged buffer region could at most compute unused elements from them. 160 small programs took the logarithm of a permutation of a lazy kernel, mostly below a second kernel, and read two distant ranges. 9 were refused for their size, 31 had the zeros, and none had a wrong value or a warning. The plans of 22 of those were searched, and no block reads a zero. The code is unchanged |
 | In deferred mode, `launch_stage` catches the `UnrepeatableResultError` of an earlier launch | It does catch it, and its retry raises it again with the right launch, because an error that a library suppresses is raised by the next operation. `tests/integration/test_deferred_refusals.py` now covers that. The code is unchanged |
