@@ -1,6 +1,6 @@
 # Orderly ends lost published values
 
-- **Found by:** black-box tests of the operator's commands, and a reading of the first final checkpoint
+- **Found by:** black-box tests of the operator's commands, before and after the fix, and a reading of the first final checkpoint
 - **Symptom, cause and fix:** See [the design](../decisions/checkpoint-obligations.md).
 
   | Symptom | Cause | Fix |
@@ -9,6 +9,9 @@
   | A kernel's restart lost a write of over 1.5 s | The standby and the servers ended with the kernel | The launcher waits for the standby, and so does the next cluster |
   | `reorder down` without a node, or a `close()` after the coordinators' end, only warned | No driver can attach | The last commit is compared with the record without one |
   | A killed standby counted as a successful final write, and `reorder slurm` ignored a failed one | Only status 3 was a failure | Only 0 is a success, and a killed standby is started again |
+  | After a crash of the standby, the owner's death lost the pending values | Only `close()` started another | A thread of the owner does at once |
+  | `reorder down` on a host without the directory wrote there, and exited with 0 | The last attempt does without tasks, which alone noticed it | Without the cluster's record, a task first reads a probe, and a miss keeps the cluster running |
+  | A `close()` during `reorder down` reported a failed checkpoint | Its standby was refused by the shutdown | It looks for the shutdown's marker again |
   | The crash of one of two nodes stopped the periodic checkpoints | Every writer wanted a commit | The client writes at once |
   | `publish` returned without a write if the jobs ended after its commit | Without members there was no deadline | It returns only once its value is in the store |
   | The last checkpoint started too late after a resumption | Shared bytes counted as written | The estimate uses the written bytes, and the number of nodes |

@@ -71,4 +71,5 @@ A cluster without `checkpoint`, such as that of the main job, runs none of this 
 
 - Whether another cluster has written *since* a `publish` still compares the clocks of two hosts.
 - The probe of a store is a read. A store that answers reads and blocks writes for ever makes `close()` wait until Ctrl-C.
+- `reorder down` detects a directory that only its host lacks, but not an object store with another endpoint there.
 - If the owner is killed and the store refuses every write, nobody is told.

@@ -3,16 +3,24 @@
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 
 import psutil
 import pytest
+from click.testing import CliRunner
 from jupyter_client.manager import start_new_kernel
 
 import reorder as ro
+from reorder.cli.admin import stop_cluster
 from reorder.cli.checkpoint_standby import finish_checkpoints
+from reorder.coordinator.admin import request_shutdown
+from reorder.deploy.checkpointing import final_writers
+from reorder.driver.frontend.session import notify_shutdown
 from reorder.files.checkpoints import final_writes
 from reorder.files.object_store.block_store import open_block_store
 from reorder.notebook.variable_files import VariableDirectory
+from reorder.primitives.block_store import BlockStore
 from tests.checkpoint_support import read_saved_arrays
 from tests.faults.checkpoint_histories import runner
 from tests.integration.test_automatic_checkpoints import (
@@ -33,16 +41,19 @@ client.publish("second", (x + 1).persist())
 CLIENT_PROGRAM = f"import os, signal, sys, reorder as ro\nclient = ro.connect(sys.argv[1]){PUBLICATIONS}"
 
 
-def kill_standby(cluster):
-    """The close of cluster starts another."""
-    cluster._standby_writer._process.kill()
+@contextmanager
+def suspend_standby(cluster):
+    (process := cluster._standby_writer._process).send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        process.send_signal(signal.SIGCONT)
 
 
 @pytest.mark.parametrize("is_store_broken", [False, True])
 def test_script_that_exits_without_close_writes_or_fails(tmp_path, is_store_broken):
     damage = "os.rename(sys.argv[2], sys.argv[2] + '.old'); open(sys.argv[2], 'w').close()"
-    with start_cluster(url := tmp_path / "store") as cluster:
-        kill_standby(cluster)
+    with start_cluster(url := tmp_path / "store") as cluster, suspend_standby(cluster):
         program = CLIENT_PROGRAM + (damage if is_store_broken else "")
         command = [sys.executable, "-c", program, cluster.address, url]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
@@ -159,8 +170,7 @@ def test_standby_writes_for_a_suspended_client_which_then_continues(tmp_path):
 
 def test_final_writer_leaves_the_names_of_variables_alone(tmp_path, monkeypatch):
     monkeypatch.setattr(VariableDirectory, "read_labels", lambda _: pytest.fail("the index was opened"))
-    with start_cluster(tmp_path) as cluster:
-        kill_standby(cluster)
+    with start_cluster(tmp_path) as cluster, suspend_standby(cluster):
         subprocess.run([sys.executable, "-c", CLIENT_PROGRAM + "os._exit(0)", cluster.address], check=True)
         with finish_checkpoints(cluster.address, 60) as message:
             assert message is None
@@ -170,8 +180,7 @@ def test_final_writer_leaves_the_names_of_variables_alone(tmp_path, monkeypatch)
 @pytest.mark.parametrize("is_saved", [False, True])
 def test_down_without_a_node_fails_only_if_a_name_is_unsaved(tmp_path, is_saved):
     program = CLIENT_PROGRAM + ("client.close()" if is_saved else "os._exit(0)")
-    with start_cluster(tmp_path, nodes=1) as cluster:
-        kill_standby(cluster)
+    with start_cluster(tmp_path, nodes=1) as cluster, suspend_standby(cluster):
         subprocess.run([sys.executable, "-c", program, cluster.address], check=True)
         cluster.kill_node(0)
         wait_until(lambda: not cluster.get_status().members)
@@ -184,11 +193,64 @@ def test_close_raises_if_the_coordinators_have_stopped_before(tmp_path):
     with start_cluster(tmp_path, nodes=1) as cluster:
         client = ro.connect(cluster)
         client._checkpointer.stop_thread()  # As for a client in another process.
-        kill_standby(cluster)
+        cluster._standby_writer._process.kill()  # It may have last seen a cluster without a client.
         cluster.launcher.kill_servers([path.name for path in cluster.coordinator_directories])
         with pytest.raises(ro.ClusterError, match="not written: the coordinators had stopped before"):
             cluster.close()
         client.close()
+
+
+def test_standby_is_restarted_and_writes_for_a_killed_owner(tmp_path):
+    program = f"""
+import os, signal, sys, time, reorder as ro
+cluster = ro.LocalCluster(1, "256MiB", executors_per_node=1, checkpoint=sys.argv[1])
+client = ro.connect(cluster){PUBLICATIONS}
+(process := (writer := cluster._standby_writer)._process).kill()
+while writer._process is process:
+    time.sleep(0.01)
+with writer._process_lock:
+    print(cluster.launcher.pid, flush=True)
+    os.kill(os.getpid(), signal.SIGKILL)
+"""
+    result = subprocess.run(
+        [sys.executable, "-c", program, tmp_path], stdout=subprocess.PIPE, timeout=180, check=False
+    )
+    with suppress(psutil.NoSuchProcess):
+        launcher = psutil.Process(int(result.stdout))
+        wait_until(lambda: runner.has_exited(launcher), 180)
+    assert list_latest_names(tmp_path) == ["first", "second"]
+
+
+def test_close_during_the_write_of_down_reports_no_failure(tmp_path):
+    with start_cluster(tmp_path, nodes=1) as cluster, ThreadPoolExecutor() as pool:
+        subprocess.run([sys.executable, "-c", CLIENT_PROGRAM + "os._exit(0)", cluster.address], check=True)
+        with finish_checkpoints(cluster.address, 60) as message:
+            assert message is None
+            del final_writers[cluster.connection.credentials.certificate]  # `down` is another process.
+            closes = [pool.submit(cluster._standby_writer.close) for _ in range(2)]
+            wait_until(
+                lambda: (
+                    "Waiting for" in (cluster.data_directory / "checkpoint-standby/process.log").read_text()
+                )
+            )
+            request_shutdown(cluster.connection, 60)
+            notify_shutdown(cluster.connection.coordinators)
+        assert [item.result(180) for item in closes] == [None, None]
+    assert list_latest_names(tmp_path) == ["first", "second"]
+    assert not any(tmp_path.glob("closing/*"))
+
+
+def test_down_on_a_host_without_the_directory_leaves_the_cluster_running(tmp_path, monkeypatch):
+    """Only the requests of this process go to another directory."""
+    url, local_url = tmp_path / "store", tmp_path / "local"
+    with start_cluster(url, nodes=1) as cluster, suspend_standby(cluster):
+        subprocess.run([sys.executable, "-c", CLIENT_PROGRAM + "os._exit(0)", cluster.address], check=True)
+        with monkeypatch.context() as patch:
+            patch.setattr(BlockStore, "get_url", lambda store, key: f"{local_url}/{key}")
+            result = CliRunner().invoke(stop_cluster, ["-c", cluster.address])
+        assert "the cluster was not stopped" in str(result.exception)
+        assert cluster.get_status().members
+    assert list_latest_names(url) == ["first", "second"]
 
 
 def test_detached_up_closes_its_output(tmp_path):

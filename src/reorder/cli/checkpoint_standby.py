@@ -19,7 +19,7 @@ from pathlib import Path
 from reorder.client import Client
 from reorder.coordinator.admin import get_status
 from reorder.deploy.batch.deadline import DEADLINE_MARGIN, find_cancellation_deadline
-from reorder.deploy.checkpointing import WRITE_FAILURE_STATUS
+from reorder.deploy.checkpointing import WRITE_FAILURE_STATUS, has_shutdown_marker
 from reorder.deploy.launcher import CLOSING_SIGNAL
 from reorder.deploy.slurm import have_coordinators_exited
 from reorder.deploy.supervisor import LOG_FORMAT
@@ -38,6 +38,7 @@ from reorder.read_only.downloads import Downloader
 from reorder.read_only.published_values import decode_bindings
 from reorder.transport.credentials import read_connection_file
 from reorder.xarray.automatic_checkpoints import FINAL_STORE_TIMEOUT, STORE_TIMEOUT
+from reorder.xarray.checkpoint_resumption import UnsharedStoreError
 from reorder.xarray.checkpoint_series import (
     CheckpointSeries,
     CommittedNames,
@@ -51,6 +52,8 @@ STATUS_TIMEOUT = 3.0
 ELECTION_TIMEOUT = 15.0
 """For which the final checkpoint waits for a leader."""
 RETRY_SECONDS = 10.0
+SHUTDOWN_TIMEOUT = 3.0
+"""From the rejection of a driver by a shutdown to the marker of that shutdown."""
 
 _logger = logging.getLogger("reorder.checkpoint")
 
@@ -119,6 +122,8 @@ class CommitReader:
     def write_changes(self, is_cancelled: threading.Event, state: str = "") -> None:
         """Raise ClusterError for the names that remain unsaved."""
         if (series := self.open_series()) is None:
+            if self.names.digests:
+                raise ClusterError(f"checkpoint={self.store.url!r} has no record of this cluster yet")
             return
         if state:
             _apply_client_state(series, state)
@@ -150,8 +155,10 @@ class CommitReader:
 
 
 class Standby:
-    def __init__(self, address: str) -> None:
+    def __init__(self, address: str, directory: Path) -> None:
+        """directory is that of the launcher."""
         self._address, self._connection = address, read_connection_file(Path(address))
+        self._directory = directory
         self._written_cut_number = 0
         self._logged_message = ""
         self._is_saved = False
@@ -201,26 +208,49 @@ class Standby:
     def end_cluster(self) -> str | None:
         self.cancel_write()
         if not have_coordinators_exited(self._connection.coordinators):
-            with finish_checkpoints(self._address, ELECTION_TIMEOUT) as message:
+            with finish_checkpoints(self._address, ELECTION_TIMEOUT, self._wait_for_shutdown) as message:
                 if message is None or not have_coordinators_exited(self._connection.coordinators):
                     return message
-        return None if self._is_saved else "the coordinators had stopped before, so names may be unsaved"
+        if self._is_saved or has_shutdown_marker(self._directory):
+            return None
+        return "the coordinators had stopped before, so names may be unsaved"
+
+    def _wait_for_shutdown(self) -> bool:
+        """Return whether `reorder down` has come first. It reports on its own write."""
+        deadline = time.monotonic() + SHUTDOWN_TIMEOUT
+        while not (has_marker := has_shutdown_marker(self._directory)) and time.monotonic() < deadline:
+            time.sleep(POLL_SECONDS)
+        return has_marker
 
 
 @contextmanager
-def finish_checkpoints(address: str, timeout: float) -> Iterator[str | None]:
+def finish_checkpoints(
+    address: str, timeout: float, is_reported_elsewhere: Callable[[], bool] | None = None
+) -> Iterator[str | None]:
     """Detach the client, write what is pending, and yield an error message or None.
 
-    No client can attach inside the block, which is to stop the cluster.
+    No client can attach inside the block, which is to stop the cluster. Only the standby passes
+    is_reported_elsewhere. Any other process raises if its host lacks the directory.
     """
+
+    def attach_client() -> _StandbyClient:
+        return resources.enter_context(closing(_FinalClient(address)))
+
     with ExitStack() as resources:
         message = None
         try:
             with announce_final_write((reader := CommitReader(address)).store):
-                _write_pending_names(
-                    reader, lambda: resources.enter_context(closing(_FinalClient(address))), timeout
-                )
+                try:
+                    _write_pending_names(reader, attach_client, timeout)
+                except ClusterError:
+                    if is_reported_elsewhere is None or not is_reported_elsewhere():
+                        raise
         except ClusterError as error:
+            if isinstance(error, UnsharedStoreError) and is_reported_elsewhere is None:
+                raise ClusterError(
+                    f"the client was detached, but the cluster was not stopped, because {error}. Repeat the "
+                    "command on a host that has that directory"
+                ) from None
             message = str(error)
         yield message
 
@@ -245,10 +275,10 @@ def _write_pending_names(
         raise ClusterError(f"{type(error).__name__}: {error}") from error
 
 
-def run_standby(parent_pid: int, address: str) -> str | None:
+def run_standby(parent_pid: int, address: str, directory: Path) -> str | None:
     """Write the final checkpoint on CLOSING_SIGNAL, which is blocked, or when the parent has died."""
     signal.signal(signal.SIGTERM, signal.SIG_IGN)  # A service manager signals the parent too.
-    standby, step_time = Standby(address), -inf
+    standby, step_time = Standby(address, directory), -inf
     while os.getppid() == parent_pid and signal.sigtimedwait([CLOSING_SIGNAL], POLL_SECONDS) is None:
         if time.monotonic() >= step_time + STATUS_INTERVAL:
             step_time = time.monotonic()
@@ -278,13 +308,13 @@ def write_for_exited_client(address: str, state: str) -> str | None:
     return None
 
 
-def run_command(mode: str, address: str, argument: str = "") -> int:
+def run_command(mode: str, address: str, argument: str, directory: str = "") -> int:
     """Print the error message, if any, for deploy.checkpointing."""
     if mode == "exit":
         message = write_for_exited_client(address, argument)
     else:
         try:
-            message = run_standby(int(argument), address)
+            message = run_standby(int(argument), address, Path(directory))
         except FileNotFoundError:
             message = "the cluster had stopped before"
     if message is None:

@@ -5,9 +5,13 @@ import os
 import signal
 import subprocess
 import sys
+import threading
+import time
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from functools import partial
 from math import inf
+from pathlib import Path
 from typing import Any
 
 from reorder.coordinator.config import SHUTDOWN_MARKER_NAME
@@ -28,6 +32,9 @@ It returns False if that client is not the driver.
 WRITE_FAILURE_STATUS = 3
 """The exit status of the standby process if the final checkpoint was not written."""
 STANDBY_DIRECTORY_NAME = "checkpoint-standby"
+RESTART_INTERVAL = 5.0
+"""Between two starts of the standby process."""
+MAX_FINAL_RESTARTS = 2
 
 
 def make_checkpoint_settings(
@@ -56,6 +63,7 @@ def _start_process(error_output: Any, *arguments: str) -> subprocess.Popen[bytes
     try:
         return subprocess.Popen(
             [sys.executable, "-P", "-m", "reorder.cli.checkpoint_standby", *arguments],
+            bufsize=0,  # A fork would inherit the lock of a buffer from the thread that reads it.
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=error_output,
@@ -68,7 +76,9 @@ def _start_process(error_output: Any, *arguments: str) -> subprocess.Popen[bytes
 
 def _wait_for_message(process: subprocess.Popen[bytes]) -> str | None:
     """Return why the process has not written the pending names, or None."""
-    message = process.communicate()[0].decode()
+    assert process.stdout is not None
+    with process:
+        message = "" if process.stdout.closed else process.stdout.read().decode()
     if process.returncode == 0:
         return None
     return message or f"the process that writes the checkpoint has exited with status {process.returncode}"
@@ -79,6 +89,11 @@ def write_after_exit(address: str, publication_time: float, unacknowledged_diges
     state = json.dumps([publication_time, unacknowledged_digests])
     if message := _wait_for_message(_start_process(subprocess.DEVNULL, "exit", address, state)):
         raise ClusterError(message)
+
+
+def has_shutdown_marker(directory: Path) -> bool:
+    """`reorder down` has written the final checkpoint, or reported its failure, before its request."""
+    return any(directory.glob(f"coordinator*/{SHUTDOWN_MARKER_NAME}"))
 
 
 class StandbyWriter:
@@ -92,48 +107,77 @@ class StandbyWriter:
     ) -> None:
         self._certificate, self._owner_pid = connection.credentials.certificate, os.getpid()
         self._address, self._settings = os.path.abspath(address), connection.checkpoint
-        self._directory = launcher.data_directory
-        self._process = None if connection.checkpoint is None else self._start_standby()
-        if self._process is not None:
-            launcher.register_standby(self._process.pid)
+        self._launcher = launcher
+        self._close_lock, self._process_lock = threading.Lock(), threading.Lock()
+        self._is_closing, self._has_finished = threading.Event(), threading.Event()
+        self._is_needed = connection.checkpoint is not None
+        self._message: str | None = None
+        if self._is_needed:
+            self._start_standby()
+            threading.Thread(target=self._watch_standby, name="reorder-standby", daemon=True).start()
 
-    def _start_standby(self) -> subprocess.Popen[bytes]:
-        create_private_directory(directory := self._directory / STANDBY_DIRECTORY_NAME)
+    def _start_standby(self) -> None:
+        create_private_directory(directory := self._launcher.data_directory / STANDBY_DIRECTORY_NAME)
         with open(directory / LOG_FILE_NAME, "ab", opener=partial(os.open, mode=0o600)) as log:
-            return _start_process(log, "standby", self._address, str(self._owner_pid))
+            arguments = self._address, str(self._owner_pid), str(self._launcher.data_directory)
+            self._process = _start_process(log, "standby", *arguments)
+        try:
+            self._launcher.register_standby(self._process.pid)
+        except ClusterError:  # The servers have stopped.
+            self._is_closing.set()
+        if self._is_closing.is_set():
+            self._process.send_signal(CLOSING_SIGNAL)
+
+    def _watch_standby(self) -> None:
+        """Start it again after a crash, until it has reported on the final checkpoint."""
+        start_time, final_restart_count = -inf, 0
+        try:
+            while True:
+                self._message = _wait_for_message(self._process)
+                final_restart_count += self._is_closing.is_set()
+                has_reported = self._process.returncode in (0, WRITE_FAILURE_STATUS)
+                if has_reported or final_restart_count > MAX_FINAL_RESTARTS:
+                    return
+                self._is_closing.wait(max(0.0, start_time + RESTART_INTERVAL - time.monotonic()))
+                with self._process_lock, suppress(OSError):  # The next iteration tries again.
+                    if not self._is_needed:
+                        return
+                    start_time = time.monotonic()
+                    self._start_standby()
+        finally:
+            self._has_finished.set()
 
     def close(self) -> str | None:
         """Call this before the servers stop. Write the changed names, or return an error message.
 
         After KeyboardInterrupt the write continues, and the launcher waits for it.
         """
-        if self._process is None or self._settings is None or os.getpid() != self._owner_pid:
+        if self._settings is None or os.getpid() != self._owner_pid:
             return None
-        try:
-            message = None if self._is_finished() else self._finish_standby(self._process)
-        except ClusterError as error:
-            message = str(error)
-        with self._process as process:
-            process.kill()
-        self._process = None
+        with self._close_lock:
+            if not self._is_needed:
+                return None
+            message = self._write_names()
+            with self._process_lock:
+                self._is_needed = False
+                self._is_closing.set()
+                self._process.kill()
+            self._has_finished.wait()
         url = self._settings.url
         return (
             message
             and f"the cluster has stopped, but its final checkpoint at {url} was not written: {message}"
         )
 
-    def _is_finished(self) -> bool:
-        """`reorder down` has written the final checkpoint, or reported its failure, before its request."""
-        if any(self._directory.glob(f"coordinator*/{SHUTDOWN_MARKER_NAME}")):
-            return True
+    def _write_names(self) -> str | None:
         write_names = final_writers.get(self._certificate)
-        return write_names is not None and write_names()
-
-    def _finish_standby(self, process: subprocess.Popen[bytes]) -> str | None:
-        process.send_signal(CLOSING_SIGNAL)
-        message = _wait_for_message(process)
-        if process.returncode in (0, WRITE_FAILURE_STATUS):
-            return message
-        self._process = process = self._start_standby()  # It was killed.
-        process.send_signal(CLOSING_SIGNAL)
-        return _wait_for_message(process)
+        try:
+            if has_shutdown_marker(self._launcher.data_directory) or (write_names and write_names()):
+                return None
+        except ClusterError as error:
+            return str(error)
+        with self._process_lock:
+            self._is_closing.set()
+            self._process.send_signal(CLOSING_SIGNAL)
+        self._has_finished.wait()
+        return self._message

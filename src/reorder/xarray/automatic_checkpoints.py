@@ -308,9 +308,14 @@ class Checkpointer:
         """This process is about to stop the cluster. Return False if its client is not the driver."""
         if os.getpid() != self._pid or not self._session.is_usable:
             return False
-        self.write_pending_names(checks_store=True)
-        self.stop_thread()
-        self._check_saved()  # Another thread may have published in between.
+        try:
+            self.write_pending_names(checks_store=True)
+            self.stop_thread()
+            self._check_saved()  # Another thread may have published in between.
+        except ClusterError:
+            if self._session.is_usable:
+                raise
+            return False
         return True
 
     # One write

@@ -10,8 +10,9 @@ from msgspec.structs import replace
 
 from reorder.driver.core.reads import ReadRequest
 from reorder.driver.frontend.faults import FaultHistory
+from reorder.driver.frontend.item_mapping import map_items
 from reorder.driver.frontend.session import Session
-from reorder.errors import CorruptSourceError, DataLostError
+from reorder.errors import ClusterError, CorruptSourceError, DataLostError
 from reorder.files.checkpoints import cluster_records
 from reorder.files.checkpoints.arrays import list_object_ids
 from reorder.files.checkpoints.catalog import (
@@ -40,6 +41,10 @@ from reorder.xarray.checkpoints import publish_checkpoint, record_latest_checkpo
 _logger = logging.getLogger("reorder.checkpoint")
 
 
+class UnsharedStoreError(ClusterError):
+    """The directory of this process is not that of the nodes."""
+
+
 def list_published_names(session: Session, previous: CommittedNames | None = None) -> CommittedNames:
     """Return the names as the program sees them. A publish in progress has not committed."""
     items = session.registers.published.copy().items()
@@ -58,6 +63,8 @@ def open_series(
     if (record := cluster_records.read_cluster_record(store, cluster_id)) is None:
         if not is_final:
             wait_for_final_writes(store)
+        elif not store.is_remote:
+            _check_directory_is_shared(session, store)
         series = CheckpointSeries(store, cluster_id, _resume_names(session, store, cluster_id, connection))
         series.save_record()
         return series
@@ -70,6 +77,19 @@ def open_series(
             record_latest_checkpoint(session, store, describe_checkpoint(manifest))
             register_refill_sources(session, series, manifest, list_published_names(session))
     return series
+
+
+def _check_directory_is_shared(session: Session, store: BlockStore) -> None:
+    """A host without the mount would create the directory on its own disk."""
+    store.put_object(key := f"probe-{secrets.token_hex(8)}", [b""])
+    try:
+        (contents,) = map_items(session, "checkpoint", store.read_object, [key])
+    finally:
+        store.delete_objects([key])
+    if contents is None:
+        raise UnsharedStoreError(
+            f"checkpoint={store.url!r} is another directory on this host than on the nodes"
+        )
 
 
 def _resume_names(
