@@ -15,7 +15,7 @@ from xarray.backends.locks import NETCDFC_LOCK
 import reorder as ro
 from reorder.files import dataset_headers
 from reorder.files.netcdf_source import NetcdfSource
-from reorder.primitives.expressions import iterate_leaves
+from reorder.primitives.expressions import Source, iterate_leaves
 from reorder.xarray.compat import many_files, opening
 from tests.integration.test_opened_versions import create_repository
 
@@ -41,6 +41,19 @@ def test_file_that_is_overwritten_in_place_is_opened_again(tmp_path, engine):
     assert new.day.values.tolist() == new.rain.max("station").values.tolist() == [101, 102, 103, 104]
     with pytest.raises(ro.SourceChangedError):
         old.load()
+
+
+@pytest.mark.parametrize("replace_file", [shutil.copy, os.replace])
+def test_handle_from_before_the_connection_is_not_shared(tmp_path, replace_file):
+    write_forecast(path := tmp_path / "latest.nc", 1, 0.125)
+    write_forecast(tmp_path / "download.nc", 101, 0.5)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(opening, "register_manager", lambda *_: None)
+        old = xr.open_dataset(path)
+    replace_file(tmp_path / "download.nc", path)
+    with old, xr.open_dataset(path, chunks={}) as new:
+        assert replace_file is shutil.copy or old.rain.max().item() == 4
+        assert new.day.values.tolist() == new.rain.max("station").values.tolist() == [101, 102, 103, 104]
 
 
 def test_dataset_stays_readable_after_a_change_of_permissions_and_another_opening(tmp_path):
@@ -123,7 +136,7 @@ def test_dataset_without_chunks_sees_an_update_of_its_icechunk_session(tmp_path,
     assert opened.chunk().t.sum().item() == opened.t.sum().item() == 8
 
 
-def test_write_into_the_directory_of_an_engine_keeps_its_values(tmp_path):
+def test_write_into_the_directory_of_an_engine_keeps_its_values(tmp_path, monkeypatch):
     class DirectoryArray(xr.backends.BackendArray):
         def __init__(self, directory):
             self.directory, self.shape, self.dtype = directory, (4,), np.dtype(float)
@@ -137,9 +150,15 @@ def test_write_into_the_directory_of_an_engine_keeps_its_values(tmp_path):
                 {"t": ("x", xr.core.indexing.LazilyIndexedArray(DirectoryArray(filename_or_obj)))}
             )
 
-    np.ones(4).tofile(tmp_path / "a.nc")
-    opened = xr.open_dataset(str(tmp_path), engine=DirectoryBackend, chunks={})
-    write_forecast(tmp_path / "a.nc", 1)
+    (tmp_path / "project/shape").mkdir(parents=True)  # It has the name of an attribute.
+    monkeypatch.chdir(tmp_path / "project")
+    write_forecast("shape/a.nc", 1)
+    (directory := tmp_path / "input").mkdir()
+    np.ones(4).tofile(directory / "a.nc")
+    opened = xr.open_dataset(str(directory), engine=DirectoryBackend, chunks={})
+    write_forecast("shape/a.nc", 2)
+    assert type(opened.t.data.get_expression()) is Source
+    write_forecast(directory / "a.nc", 1)
     assert opened.t.values.tolist() == [1] * 4
 
 

@@ -1,10 +1,16 @@
 """Open bugs of reads from files. The README's known issues describe them."""
 
+import shutil
+from contextlib import suppress
+
+import netCDF4
 import numpy as np
 import pytest
+import xarray as xr
 import zarr
 
 import reorder as ro
+from tests.integration.test_reopened_files import write_forecast
 
 pytestmark = pytest.mark.long
 
@@ -29,3 +35,14 @@ def test_append_of_another_program_to_a_partial_chunk_keeps_the_old_values(clien
     array = ro.from_zarr(tmp_path)
     stored.append(np.ones(1))
     assert array.sum().item() == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HDF5 shares the metadata of the open handle")
+def test_overwritten_file_is_opened_again_beside_a_handle_of_the_program(client, tmp_path):
+    write_forecast(path := tmp_path / "latest.nc", 1, 0.125)
+    write_forecast(tmp_path / "download.nc", 101, 0.5)
+    with netCDF4.Dataset(path) as handle:
+        assert handle["day"][0] == 1
+        shutil.copy(tmp_path / "download.nc", path)
+        with suppress(OSError), xr.open_dataset(path, chunks={}) as new:
+            assert new.day.values.tolist() == new.rain.max("station").values.tolist() == [101, 102, 103, 104]

@@ -1,10 +1,13 @@
 """A raster on a server has the values of its opening, although GDAL caches blocks in every process."""
 
+import os
 import subprocess
 import sys
 import uuid
 import zipfile
+from contextlib import ExitStack
 from functools import partial
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -12,6 +15,8 @@ import xarray as xr
 
 import reorder as ro
 from reorder.primitives.expressions import iterate_leaves
+from tests.integration.test_http_versions import SERVER_PROGRAM as HTTP_SERVER_PROGRAM
+from tests.integration.test_http_versions import start_server
 
 rasterio = pytest.importorskip("rasterio")
 rioxarray = pytest.importorskip("rioxarray")
@@ -190,17 +195,39 @@ def test_raster_without_chunks_can_replace_its_source(raster_url):
     assert rioxarray.open_rasterio(raster_url).values.max() == 1
 
 
-@pytest.mark.parametrize(
-    ("name", "value"),
-    [
-        ("AWS_NO_SIGN_REQUEST", "YES"),
-        pytest.param(
-            "AWS_ACCESS_KEY_ID",
-            "other",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="nodes use their own keys"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_variable", [False, True])
+def test_keys_and_endpoint_of_the_program_reach_tasks_and_are_not_stored(cluster, tmp_path, is_variable):
+    """The nodes know only another server. This one requires the program's key."""
+    make_raster(1).rio.to_raster(path := tmp_path / "a.tif")
+    program = HTTP_SERVER_PROGRAM.replace(
+        "    if not path.is_file():",
+        """    if "Credential=program-key/" not in request.headers.get("Authorization", ""):
+        return Response(status=403)
+    if not path.is_file():""",
+    )
+    with start_server(program, tmp_path.parent) as url, ExitStack() as stack:
+        endpoint = url.removeprefix("http://")
+        if is_variable:
+            variables = {
+                "ACCESS_KEY_ID": "program-key",
+                "SECRET_ACCESS_KEY": "hidden",
+                "S3_ENDPOINT": endpoint,
+            }
+            stack.enter_context(
+                mock.patch.dict(os.environ, {f"AWS_{name}": value for name, value in variables.items()})
+            )
+        else:
+            session = rasterio.session.AWSSession(
+                aws_access_key_id="program-key", aws_secret_access_key="hidden", endpoint_url=endpoint
+            )
+            stack.enter_context(rasterio.Env(session))
+        raster = open_raster(f"s3://{tmp_path.name}/{path.name}")
+        [leaf] = iterate_leaves(raster.data.get_expression())
+        assert raster.max().item() == 1
+    assert b"hidden" not in leaf.source.public_payload.data
+
+
+@pytest.mark.parametrize(("name", "value"), [("AWS_NO_SIGN_REQUEST", "YES"), ("AWS_ACCESS_KEY_ID", "other")])
 def test_reader_carries_an_aws_environment_variable(raster_url, upload_raster, monkeypatch, name, value):
     upload_raster(make_raster(1), raster_url)
     monkeypatch.setenv(name, value)

@@ -73,10 +73,8 @@ class ReaderIdentity(NamedTuple):
     absent_paths: tuple[str, ...] = ()
     """Files that the reader would use if they existed."""
     remote_raster: RemoteRaster | None = None
-
-    def list_directories(self) -> list[str]:
-        """Return the resolved directories below which the reader presumably opens files."""
-        return [os.path.realpath(path) for path, _ in self.change_thresholds if not _is_general(path)]
+    input_directories: tuple[str, ...] = ()
+    """The resolved directories below which the reader presumably opens files."""
 
     @contextlib.contextmanager
     def check_read(self) -> Iterator[None]:
@@ -198,7 +196,18 @@ def identify_reader(reader: object) -> ReaderIdentity:
     paths = tuple(map(os.path.realpath, files))
     sidecar_paths = [path + suffix for path in files for suffix in _SIDECAR_SUFFIXES] if is_raster else []
     absent_paths = tuple(path for path in sidecar_paths if not os.path.exists(path))
-    return ReaderIdentity(token, fingerprints, paths, directory, thresholds, absent_paths, remote_raster)
+    # The name of an attribute, such as "data", may equal that of an unrelated directory.
+    inputs = [os.path.realpath(name) for name in names if os.path.isdir(name) and not name.isidentifier()]
+    return ReaderIdentity(
+        token,
+        fingerprints,
+        paths,
+        directory,
+        thresholds,
+        absent_paths,
+        remote_raster,
+        tuple(filterfalse(_is_general, inputs)),
+    )
 
 
 def capture_reader_state(backend: object) -> tuple[bytes, ...] | None:
@@ -235,7 +244,7 @@ class BackendSource(VersionedSource):
     def paths(self) -> tuple[str, ...]:
         remote_raster = self.identity.remote_raster
         remote_paths = remote_raster.paths if remote_raster else ()
-        return (*self.identity.paths, *self.identity.list_directories(), *remote_paths)
+        return (*self.identity.paths, *self.identity.input_directories, *remote_paths)
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         packages, replacement = PackageState.instance, contextlib.ExitStack()

@@ -4,13 +4,16 @@ import ctypes
 import os
 import re
 import sys
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Iterator
+from contextlib import contextmanager
 from ctypes import POINTER, c_char_p, c_double, c_int, c_size_t, c_uint64, c_void_p
 from dataclasses import dataclass
 from functools import cache
 from importlib import import_module
 from itertools import count, takewhile
 from typing import Any
+
+from reorder.user_code.client_settings import get_changed_variable_names
 
 GdalOptions = tuple[tuple[str, Any], ...]
 
@@ -19,6 +22,7 @@ _SHORT_VALUE = re.compile(r"[A-Za-z_]{1,24}\d{0,2}|[-+.\de]{1,16}")
 _OPTION_PREFIXES = ("CPL", "GDAL", "OSR")
 """The options of a driver begin with its name."""
 _BUCKET_OPTIONS = {"AWS_NO_SIGN_REQUEST", "AWS_REQUEST_PAYER", "AZURE_NO_SIGN_REQUEST", "GS_NO_SIGN_REQUEST"}
+_KEY_VARIABLES = {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"}
 _RESOURCE_OPTIONS = {"GDAL_CACHEMAX", "GDAL_NUM_THREADS"}
 """Outside a rasterio.Env, these describe the host of the client."""
 _STRING_LIST = POINTER(c_char_p)
@@ -88,17 +92,33 @@ def capture_gdal_options(backend: object) -> GdalOptions:
 
 
 def capture_gdal_credentials(backend: object) -> GdalCredentials | None:
-    """Return the active options with which GDAL authenticates to an HTTP server."""
-    options = tuple(
-        (name, value)
+    """Return the active options with which GDAL authenticates, and the program's own AWS_* variables."""
+    names = get_changed_variable_names()
+    names = names | _KEY_VARIABLES if names & _KEY_VARIABLES else names
+    options = {
+        name: os.environ[name] for name in sorted(names) if name.startswith("AWS_") and os.getenv(name)
+    }
+    options |= {
+        name: value
         for name, value in _read_active_options(backend)
-        if name.upper().startswith("GDAL_HTTP_") and _CREDENTIAL_NAME.search(name.upper())
-    )
-    return GdalCredentials(options) if options else None
+        if name.startswith("AWS_")
+        or (name.upper().startswith("GDAL_HTTP_") and _CREDENTIAL_NAME.search(name.upper()))
+    }
+    if "AWS_ACCESS_KEY_ID" in options:
+        options.setdefault("AWS_SESSION_TOKEN", "")  # That of a node belongs to other keys.
+    return GdalCredentials(tuple(options.items())) if options else None
 
 
-def apply_gdal_options(options: GdalOptions) -> AbstractContextManager[Any]:
-    return import_module("rasterio").Env(**dict(options)) if options else nullcontext()
+@contextmanager
+def apply_gdal_options(options: GdalOptions) -> Iterator[None]:
+    """The constructor of rasterio.Env refuses keys as options."""
+    if not options:
+        yield
+        return
+    module = import_module("rasterio.env")
+    with module.Env(**{name: value for name, value in options if name not in _KEY_VARIABLES}):
+        module.setenv(**{name: value for name, value in options if name in _KEY_VARIABLES})
+        yield
 
 
 def resolve_virtual_path(url: str) -> str:

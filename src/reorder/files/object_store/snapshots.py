@@ -138,7 +138,7 @@ class ObjectSnapshot:
             return tuple(paths)
         # The directory of a store also holds its other arrays, so it counts only if path is not the array's.
         is_located = os.path.isfile(f"{self.path}/{self.metadata_name}")
-        return (*paths, *self.identity.paths, *(() if is_located else self.identity.list_directories()))
+        return (*paths, *self.identity.paths, *(() if is_located else self.identity.input_directories))
 
     @property
     def detects_changes(self) -> bool:

@@ -11,7 +11,10 @@ from dataclasses import dataclass
 from typing import Any, NoReturn
 from weakref import WeakKeyDictionary, WeakSet, WeakValueDictionary
 
+from xarray.backends.file_manager import FILE_CACHE
+
 from reorder.errors import SourceChangedError
+from reorder.files.netcdf_source import get_xarray_lock
 from reorder.files.posix.fingerprints import FileFingerprint
 from reorder.primitives.contexts import contextmanager
 
@@ -48,20 +51,38 @@ def register_manager(manager: Any, fingerprint: FileFingerprint) -> None:
     for other in list(group):
         old = file_managers[other]
         is_current = (old.state, old.change_time) == (fingerprint.state, fingerprint.change_time)
-        if is_current or not _is_hdf5_alias(old, fingerprint):
+        if is_current or not _is_hdf5_alias(old.path, fingerprint.path):
             continue
         if old.state != fingerprint.state and not isinstance(other._opener, RefusingOpener):
             other._opener = RefusingOpener(other._opener, old)
         other.close()
         group.discard(other)
+    if not group:
+        _close_unregistered_handles(fingerprint.path)
     file_managers[manager], vars(manager)[_GROUP_ATTRIBUTE] = fingerprint, group
     group.add(manager)
 
 
-def _is_hdf5_alias(old: FileFingerprint, new: FileFingerprint) -> bool:
+def _close_unregistered_handles(path: str) -> None:
+    """The version of a file that was opened before the client connected is unknown. xarray reopens it."""
+    name = os.path.basename(path)
+    # A key of the cache has the opener, its arguments, the mode, the options and the id of the manager.
+    keys = [key for key in list(FILE_CACHE) if key[2] == "r" and key[1] and str(key[1][0]).endswith(name)]
+    keys = [key for key in keys if _is_hdf5_alias(str(key[1][0]), path)]
+    # The handle of a file that a rename has replaced shares nothing, and keeps the old values.
+    if not keys or not any(_is_hdf5_alias(path, item.path) for item in os.scandir("/proc/self/fd")):
+        return
+    registered_ids = {item._manager_id for item in list(file_managers)}
+    with get_xarray_lock():
+        for key in keys:
+            if key[4] not in registered_ids and (file := FILE_CACHE.pop(key, None)) is not None:
+                file.close()
+
+
+def _is_hdf5_alias(old_path: str, new_path: str) -> bool:
     """A handle of another format shares nothing, and stays usable while its file grows."""
-    with suppress(OSError), open(old.path, "rb") as file:
-        return os.path.samefile(old.path, new.path) and file.read(4) == b"\x89HDF"
+    with suppress(OSError), open(old_path, "rb") as file:
+        return os.path.samefile(old_path, new_path) and file.read(4) == b"\x89HDF"
     return False
 
 
