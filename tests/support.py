@@ -59,3 +59,9 @@ def mark_long_seeds(seeds, short_count):
 
 def get_next_lineno():
     return inspect.currentframe().f_back.f_lineno + 1
+
+
+def parametrize_trigger(reason, raises=AssertionError):
+    """The test of an open bug must fail with has_trigger=True, and pass as a control without it."""
+    expected_failure = pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+    return pytest.mark.parametrize("has_trigger", [False, pytest.param(True, marks=expected_failure)])

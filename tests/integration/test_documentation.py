@@ -135,7 +135,9 @@ def test_readme_lists_every_page():
 def test_known_issues_name_the_files_with_expected_failures():
     listed_paths = re.findall(r"\]\(\.\./(tests/[^)]+)\)", (ROOT / "docs/known-issues.md").read_text())
     paths = [
-        path for path in (ROOT / "tests").rglob("test_*.py") if re.search(r"mark\.xfail", path.read_text())
+        path
+        for path in (ROOT / "tests").rglob("test_*.py")
+        if re.search(r"mark\.xfail|@parametrize_trigger\(", path.read_text())
     ]
     assert set(listed_paths) == {str(path.relative_to(ROOT)) for path in paths}
 
