@@ -21,7 +21,7 @@ Mirrors must keep working, and each has its own ETags and times.
 - **A time of the response is recognized by asking twice.** A `Last-Modified` within 2 s of `Date` is requested again after 1.1 s. Deciding at the opening fails for a store that was just written.
 - **A sample is the size and the first 16 KiB of a chunk,** or one of eight parts of a NetCDF file. A Blosc header holds the offsets of all blocks, so it changes with almost any value.
 - **Arrays of up to 256 files are sampled whole,** which is eight rounds of 32 requests. Only that shows the removal of a chunk, or a change on a server with ETags alone.
-  A larger array has eight witnesses. They are compared for a chunk without evidence of its own, if the metadata has a new validator or the server sends no times.
+  The arrays of a dataset share a limit of 1,024: 200 variables of 100 chunks would have taken 20,000 requests. A larger array has eight witnesses. They are compared for a chunk without evidence of its own, if the metadata has a new validator or the server sends no times.
 - **An append is no change.** The chunk that it extends is judged by the witnesses and by its pin.
 - **A dataset on S3 without `chunks=` records the server's time** in one request. Its later listing has the time of each object.
   On every service, the first `.chunk()` of a variable also reads its index coordinates again, which needs no clock.
@@ -29,7 +29,7 @@ Mirrors must keep working, and each has its own ETags and times.
 
 ## What no request at the opening can show
 
-In an array of over 256 files, a never-read chunk that is removed, or that changes on a server without `Last-Modified`, looks like one that always was so. Telling
+In an array that is not sampled whole, a never-read chunk that is removed, or that changes on a server without `Last-Modified`, looks like one that always was so. Telling
 them apart takes one request per chunk at the opening: 470,000 for the main job. A version that is moved in with older times is missed if it equals the opened one in
 every sample. Pins still cover each chunk that was read. `tests/known_issues/test_http_sources.py` has the first case.
 

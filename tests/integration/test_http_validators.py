@@ -11,6 +11,7 @@ import zarr
 
 import reorder as ro
 from reorder.files.object_store import http_versions
+from reorder.files.object_store.http_clients import HttpClient
 from tests.integration.test_http_versions import SERVER_PROGRAM, start_server
 
 pytestmark = [
@@ -188,3 +189,19 @@ def test_file_behind_references_is_validated(tmp_path, url, sampling, is_changed
     advance_clock(tmp_path)
     with pytest.raises(ro.SourceChangedError, match="after it was opened") if is_changed else nullcontext():
         assert array[2:].sum().item() == 38
+
+
+def test_variables_of_a_dataset_share_the_limit_on_samples(tmp_path, url, monkeypatch):
+    async def count_sample(client, key):
+        keys.append(key)
+        return await read_sample(client, key)
+
+    keys, read_sample = [], HttpClient.read_sample
+    monkeypatch.setattr(HttpClient, "read_sample", count_sample)
+    for name in "abcde":
+        zarr.create_array(
+            tmp_path / "a", name=name, shape=(256,), chunks=(1,), dtype=float, dimension_names=["x"]
+        )
+    zarr.consolidate_metadata(tmp_path / "a")
+    xr.open_zarr(f"{url}/a")
+    assert len(keys) == 5 * (1 + 8)

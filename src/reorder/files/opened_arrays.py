@@ -39,6 +39,8 @@ class _Opening:
     source: ZarrSource | Exception | None = None
     path = ""
     """The name by which a write knows the array. The source of an Icechunk session has another."""
+    array_count = 1
+    """Of its dataset."""
     server_time: int | None = None
     """Of an opening that has left the source for later."""
     labels: Sequence[tuple[str, Label]] = ()
@@ -68,6 +70,7 @@ def record_sources(arrays: Sequence[zarr.Array[Any]], is_chunked: bool) -> None:
         for array in arrays:
             if (opening := _get_opening(array)).source is not None or (opening.path and not is_chunked):
                 continue
+            opening.array_count = len(arrays)
             if not (is_chunked or _is_local(array.store)):
                 if id(array.store) not in server_times:
                     server_times[id(array.store)] = read_server_time(array)
@@ -110,7 +113,7 @@ def get_opened_source(array: zarr.Array[Any]) -> ZarrSource:
     if isinstance(source := (opening := _get_opening(array)).source, Exception):
         raise source
     if source is None:
-        source = make_source(array, opening_time=opening.server_time)
+        source = make_source(array, opening_time=opening.server_time, array_count=opening.array_count)
         check_decoding_attributes(array)
         for path, label in opening.labels:
             if not label.is_unchanged():

@@ -124,11 +124,15 @@ def read_server_time(array: zarr.Array[Any]) -> int | None:
 
 
 def make_source(
-    array: zarr.Array[Any], listing: PrefetchedListing | None = None, opening_time: int | None = None
+    array: zarr.Array[Any],
+    listing: PrefetchedListing | None = None,
+    opening_time: int | None = None,
+    array_count: int = 1,
 ) -> ZarrSource:
     """Return a reader for the present contents of array, for which is_readable_by_tasks must hold.
 
     It raises for a chunk that was written after opening_time, an earlier result of read_server_time.
+    array_count is the number of arrays that are opened together.
     """
     location, layout = resolve_location(array.store)[0], get_layout(array)
     metadata_name = _get_metadata_name(array)
@@ -141,13 +145,17 @@ def make_source(
         document: bytes | None = Path(directory, metadata_name).read_bytes()
     else:
         client = make_client(location)
-        snapshot = take_object_snapshot(client, array.path, metadata_name, layout, listing, opening_time)
+        snapshot = take_object_snapshot(
+            client, array.path, metadata_name, layout, listing, opening_time, array_count
+        )
         metadata_key = join_key(array.path, metadata_name)
         document, has_lock = wait_for_all(client.read_object(metadata_key), is_publishing(client))
         if has_lock:
             # The listing may show a part of an update that began after the store was opened.
             wait_for_publication(client)
-            snapshot = take_object_snapshot(client, array.path, metadata_name, layout, None, opening_time)
+            snapshot = take_object_snapshot(
+                client, array.path, metadata_name, layout, None, opening_time, array_count
+            )
             document = wait_for(client.read_object(metadata_key))
     if (
         document is None

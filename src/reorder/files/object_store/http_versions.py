@@ -20,6 +20,8 @@ from reorder.files.zarr_layout import ZarrLayout, count_cells
 
 MAX_SAMPLED_FILE_COUNT = 256
 """The opening samples every file of an array that has no more, and otherwise _WITNESS_COUNT of them."""
+_MAX_DATASET_SAMPLE_COUNT = 1024
+"""An equal share of this is a further limit for each array of a dataset."""
 _WITNESS_COUNT = 8
 """So many sampled files are compared on behalf of one whose own validator proves nothing."""
 
@@ -106,9 +108,11 @@ class HttpVersions:
         return None
 
 
-def _choose_names(layout: ZarrLayout) -> list[str]:
+def _choose_names(layout: ZarrLayout, array_count: int) -> list[str]:
     counts = count_cells(layout.shape, layout.file_shape)
-    if prod(counts) <= MAX_SAMPLED_FILE_COUNT:
+    if prod(counts) <= max(
+        _WITNESS_COUNT, min(MAX_SAMPLED_FILE_COUNT, _MAX_DATASET_SAMPLE_COUNT // array_count)
+    ):
         positions = list(product(*map(range, counts)))
     else:
         positions = np.linspace(0, np.subtract(counts, 1), _WITNESS_COUNT).astype(int).tolist()
@@ -116,7 +120,12 @@ def _choose_names(layout: ZarrLayout) -> list[str]:
 
 
 async def record_http_versions(
-    client: StoreClient, prefix: str, metadata_name: str, layout: ZarrLayout, opening_time: int | None
+    client: StoreClient,
+    prefix: str,
+    metadata_name: str,
+    layout: ZarrLayout,
+    opening_time: int | None,
+    array_count: int,
 ) -> HttpVersions | None:
     """Return None if the server sends no validators. opening_time is that of an earlier opening, if any."""
     metadata = await client.read_sample(join_key(prefix, metadata_name))
@@ -131,7 +140,7 @@ async def record_http_versions(
             if sample is None or opening_time is None or not sample.validator.is_later_than(opening_time):
                 samples[name] = sample
 
-    await run_concurrently(add_sample, _choose_names(layout))
+    await run_concurrently(add_sample, _choose_names(layout, array_count))
     if opening_time is None:
         # The clock of the server's file system may be ahead.
         opening_time = max(

@@ -319,6 +319,7 @@ def take_object_snapshot(
     layout: ZarrLayout,
     listing: PrefetchedListing | None = None,
     opening_time: int | None = None,
+    array_count: int = 1,
 ) -> ObjectSnapshot:
     """An array is pinned unless a listing has the version of each of its objects."""
     path = client.get_url(prefix)
@@ -360,7 +361,7 @@ def take_object_snapshot(
         pins, metadata = Pins(f"{path}/"), read_metadata()
         if client.has_samples:
             http_versions = wait_for(
-                record_http_versions(client, prefix, metadata_name, layout, opening_time)
+                record_http_versions(client, prefix, metadata_name, layout, opening_time, array_count)
             )
     identity = client.identify_files()
     local_paths = filter(None, {client.find_local_file(join_key(prefix, name)) for name in objects})
