@@ -15,7 +15,10 @@ from tests.support import connect_to_empty_cluster
 pytest_plugins = ["pytester", "tests.cluster_logs", "tests.failure_summaries", "tests.long_cases"]
 
 hypothesis.settings.register_profile(
-    "untimed", deadline=None, derandomize=True, suppress_health_check=[hypothesis.HealthCheck.too_slow]
+    "untimed",
+    deadline=None,
+    derandomize="CI" in os.environ,
+    suppress_health_check=[hypothesis.HealthCheck.too_slow],
 )
 hypothesis.settings.load_profile("untimed")
 

@@ -248,6 +248,21 @@ def test_replacement_of_the_same_shape_that_cannot_be_stored_keeps_the_snapshot(
         np.testing.assert_array_equal(arrays, [np.arange(1000.0)])
 
 
+@pytest.mark.parametrize("is_other_dropped", [False, True])
+def test_result_of_a_file_does_not_keep_a_commit_from_becoming_durable(cluster, tmp_path, is_other_dropped):
+    with ro.connect(cluster) as client:
+        state, other = ro.asarray(np.arange(1000.0)), [ro.asarray(np.arange(1000.0))]
+        client.sync(durable=True)
+        zarr.create_array(tmp_path / "day", data=np.ones(state.shape))
+        celsius = ro.from_zarr(tmp_path / "day") - 273.15
+        del other[:is_other_dropped]
+        state = (state + 1).persist()
+        durable_keys = client.session.inspect_core(lambda core: set(core.tables.snapshot.keys))
+        assert state.register.key in durable_keys
+        cluster.restart()
+        np.testing.assert_array_equal([state, celsius], [np.arange(1000.0) + 1, np.ones(1000) - 273.15])
+
+
 def test_close_after_the_cluster_does_not_repeat_a_refused_sync(tmp_path):
     options = {"executors_per_node": 1, "disk_limit": "12MiB", "data_directory": tmp_path}
     with ro.LocalCluster(2, "256MiB", **options) as cluster:

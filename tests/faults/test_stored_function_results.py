@@ -4,6 +4,7 @@ import shutil
 
 import numpy as np
 import pytest
+import zarr
 from scipy import stats
 
 import reorder as ro
@@ -46,3 +47,17 @@ def test_unfit_result_with_one_random_tile_is_refused_at_its_line(shared_cluster
             series.map_blocks(function, seed=None, dtype=float)
         result = series.map_blocks(function, seed=1, dtype=float)
         assert np.count_nonzero(np.asarray(result) - VALUES) == 24 * 4 * 5
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("has_scratch", [False, True])
+def test_result_whose_backups_would_overfill_one_node_commits(tmp_path, has_scratch):
+    values = np.random.default_rng(0).integers(0, 100, (42, 480, 480)).astype(float)
+    zarr.create_array(tmp_path / "archive", data=values, chunks=(1, 480, 480))
+    with (
+        ro.LocalCluster(4, "128MiB", executors_per_node=1, disk_limit="1MiB") as cluster,
+        ro.connect(cluster.address, scratch=tmp_path / "scratch" if has_scratch else None) as client,
+    ):
+        result = ro.from_zarr(tmp_path / "archive").rechunk((-1, 80, 80)).map_blocks(np.negative, dtype=float)
+        client.sync()
+        np.testing.assert_array_equal(result.min(axis=0), -values.max(axis=0))

@@ -4,7 +4,7 @@ import asyncio
 import gc
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 
 import numpy as np
 import pytest
@@ -335,18 +335,20 @@ def test_cancel_covers_the_launches_after_an_earlier_error_that_the_body_has_cau
     np.testing.assert_array_equal(stored, EXPECTED)
 
 
-def test_handle_has_the_error_that_another_coroutine_has_caught(stored):
+@pytest.mark.parametrize("is_started_by_body", [False, True])
+def test_handle_has_the_error_that_a_coroutine_outside_its_body_has_caught(stored, is_started_by_body):
     async def read_values():
         with pytest.raises(ValueError, match="bad tile"):
             stored.sum().compute()
 
     async def run_block():
+        task = None if is_started_by_body else asyncio.create_task(read_values())
         with ro.deferred(wait=False) as job:
             stored[...] = ro.map_blocks(fail_tile, launch_sleep(stored, 0.5), dtype=float)
-            await asyncio.create_task(read_values())
+            await (task or asyncio.create_task(read_values()))
         return job
 
-    with pytest.raises(ValueError, match="bad tile"):
+    with nullcontext() if is_started_by_body else pytest.raises(ValueError, match="bad tile"):
         asyncio.run(run_block()).result()
 
 

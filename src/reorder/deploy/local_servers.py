@@ -126,8 +126,8 @@ class LocalServers:
             return connection
         if any(directory.glob(f"*/{CLUSTER_ID_FILE_NAME}")):
             raise ClusterError(
-                f"data_directory={directory} has a cluster, but not its key {CONNECTION_FILE_NAME}; "
-                "restore that file, or use an empty directory"
+                f"data_directory={directory} holds the data of a different cluster, or lacks its key "
+                f"{CONNECTION_FILE_NAME}; restore that file, or use an empty directory"
             )
         ports = [self._launcher.reserve_port(self._bind_host) for _ in COORDINATOR_NAMES]
         addresses = [format_address(self._advertised_host, port) for port in ports]

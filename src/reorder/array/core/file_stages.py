@@ -1,7 +1,7 @@
 """Launches one stage, whose result is stored or computed again, and the stages that only consume values."""
 
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 
@@ -9,6 +9,7 @@ from reorder.array.core.array import Array
 from reorder.array.core.lazy_results import count_output_bytes
 from reorder.array.core.lowering import create_array
 from reorder.array.core.recomputed_results import Retention, add_digest_stage, choose_retention
+from reorder.array.core.redistribution import get_policy
 from reorder.array.core.scratch_results import (
     export_unfit_result,
     should_forward_spilled_result,
@@ -16,10 +17,13 @@ from reorder.array.core.scratch_results import (
     try_forwarding,
 )
 from reorder.driver.frontend.forwarding import NotForwardedError
+from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.errors import ScratchConflictError, UnrepeatableResultError
-from reorder.primitives.expressions import Expression
+from reorder.primitives.expressions import Expression, Stored, has_rechunk
 from reorder.primitives.payload import Payload
+from reorder.primitives.planning import get_output_blocks
+from reorder.primitives.recomputation import make_placeholder
 from reorder.primitives.stage import Operand, make_identity_axes
 from reorder.protocol.grid import Grid
 
@@ -70,7 +74,28 @@ def _choose_retention(launch: Launch, kernel: Payload, plan: StagePlan) -> Reten
     retention = choose_retention(launch, kernel, plan[0], operands, nbytes)
     if retention is Retention.VALUES and should_forward_spilled_result(launch, nbytes):
         return Retention.DIGESTS if try_forwarding(launch, kernel, operands) else retention
+    if retention is Retention.VALUES and _overfills_node(launch, plan):
+        if cast(Session, launch.session).scratch.is_enabled:
+            return Retention.SCRATCH
+        manifest = kernel.get_manifest()
+        if not (launch.properties.has_side_effects or (manifest and manifest.is_irreproducible)):
+            launch.properties = launch.properties._replace(is_synchronous=True)
+            return Retention.DIGESTS_IF_POSSIBLE
     return retention
+
+
+def _overfills_node(launch: Launch, plan: StagePlan) -> bool:
+    """Return whether the result of a rechunked file has blocks so large that its commit would fail."""
+    tiles, operands, outputs, _ = plan
+    if not any(has_rechunk(operand.expression) for operand in operands):
+        return False
+    loop, policy = launch.plan_loop(tiles, operands, True), get_policy(launch)
+    return not all(
+        policy.can_store_blocks(
+            Stored(make_placeholder(shape, dtype)), get_output_blocks(loop, axes, shape), loop.placement
+        )
+        for shape, dtype, axes in outputs
+    )
 
 
 def _add_stage(
@@ -78,14 +103,17 @@ def _add_stage(
 ) -> list[Array]:
     tiles, operands, outputs, output_tiles = plan
     results: Sequence[Expression] | None = None
-    if retention is not Retention.VALUES:
+    if retention not in (Retention.VALUES, Retention.SCRATCH):
         results = add_digest_stage(launch, kernel, tiles, operands, outputs, stage_options)
     if results is None:
         loop = launch.plan_loop(tiles, operands, per_tile := stage_options.get("per_tile", False))
         loop = launch.adapt_loop(loop, kernel, operands, outputs) if per_tile else loop
         results = launch.add_stage(loop, kernel, operands, outputs, **stage_options)
         launch.regrouped_stage = launch.stages[-1]
-        export_unfit_result(launch)
+        if retention is Retention.SCRATCH:
+            cast(Session, launch.session).scratch.export_stage(launch)
+        else:
+            export_unfit_result(launch)
     return [create_array(launch, *item) for item in zip(results, output_tiles, strict=True)]
 
 

@@ -40,6 +40,8 @@ class Retention(Enum):
     """What a launch stores."""
 
     VALUES = auto()
+    SCRATCH = auto()
+    """The values fit in the cluster as a whole, and not on its fullest node."""
     DIGESTS = auto()
     DIGESTS_IF_POSSIBLE = auto()
     """The values would just fit, so they are stored if the function proves not to be reproducible."""

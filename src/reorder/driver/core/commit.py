@@ -7,6 +7,7 @@ from reorder.driver.core.dispatch import ENCODING_ERRORS, Dispatcher
 from reorder.driver.core.durability import (
     Replacements,
     SnapshotChange,
+    has_scratch_value,
     make_reference_error,
     make_snapshot_error,
 )
@@ -117,11 +118,14 @@ class Committer:
             snapshot.has_replacements = any(replacements)
         if snapshot.is_blocked(cut.values):
             self._record_snapshot_error(attempt, True, "an array that was not durable has been lost")
-        elif replacements.required:
+        elif has_scratch_value(replacements.required):
             attempt.snapshot_error = make_reference_error(replacements.required.values())
         elif durability_request is not None or change.is_behind:
             is_complete = durability_request is not None and durability_request.level == SyncLevel.DURABLE
             change = snapshot.plan_advance(tables.retired, cut.values, is_complete)
+            if replacements.required:
+                change = snapshot.withhold_replacements(change, attempt.change, replacements.required)
+                attempt.snapshot_error = make_reference_error(replacements.required.values())
             if dispatcher.can_replicate or not change.versions:
                 attempt.change = change
         self._replicate(attempt, dispatcher)

@@ -5,6 +5,7 @@ Binding.is_durable. When a cut cannot advance it, each value that the cut replac
 catalog under SNAPSHOT_PREFIX.
 """
 
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
@@ -62,9 +63,9 @@ class Replacements(NamedTuple):
     """By key, the values that need a file, and may have replaced a durable array that needed none."""
 
     required: dict[str, Value]
-    """The snapshot does not advance until these are stored."""
+    """Until these are stored, the snapshot omits them, and keeps the old arrays of their shapes."""
     optional: dict[str, Value]
-    """These are stored if they are small."""
+    """These are stored if there is space."""
 
 
 class Snapshot:
@@ -91,6 +92,8 @@ class Snapshot:
         """On the disk of every holder of this epoch."""
         self._synced_shapes: dict[str, tuple[int, ...]] = {}
         """Of the arrays that were durable at the last sync, and needed no file."""
+        self.stored_shapes: set[tuple[int, ...]] = set()
+        """Of those that were no constants and no results too large to store."""
         self.record_sync(
             {key.removeprefix(SNAPSHOT_PREFIX): values[key] for key in (*self.keys, *self.superseded)}
         )
@@ -103,12 +106,18 @@ class Snapshot:
         self._synced_shapes = {
             key: item.expression.shape for key, item in values.items() if not _reads_file(item)
         }
+        self.stored_shapes = {
+            shape
+            for key, shape in self._synced_shapes.items()
+            if 2 * sum(version.nbytes for version in values[key].versions)
+            >= get_nbytes(values[key].expression)
+        }
 
     def find_replacements(self, table: Mapping[str, Value]) -> Replacements:
         """The driver sees no variable names, so any value of a file may replace a synced array of table.
 
-        A result is required if it has the shape of such an array, or is in scratch, where it has no operands.
-        Any other result of that array keeps its blocks in the snapshot.
+        A result is required if it is in scratch, where it has no operands, or if more such arrays of its
+        shape are gone than table has new ones that need no file.
         """
         values = {
             key: value
@@ -120,13 +129,19 @@ class Snapshot:
         replacements = Replacements({}, {})
         if not values or not (lost_keys := self._synced_shapes.keys() - (table.keys() - values.keys())):
             return replacements
-        lost_shapes = {self._synced_shapes[key] for key in lost_keys}
+        lost_counts = Counter(self._synced_shapes[key] for key in lost_keys)
+        new_counts = Counter(
+            value.expression.shape
+            for key, value in table.items()
+            if key not in self._synced_shapes and not _reads_file(value)
+        )
         for key, value in values.items():
-            has_lost_shape = value.expression.shape in lost_shapes
+            shape = value.expression.shape
             if _is_file_result(value):
-                is_required = has_lost_shape or reads_scratch(value.expression)
+                is_unmatched = key in lost_keys or lost_counts[shape] > new_counts[shape]
+                is_required = is_unmatched or reads_scratch(value.expression)
                 (replacements.required if is_required else replacements.optional)[key] = value
-            elif has_lost_shape:
+            elif lost_counts[shape] > new_counts[shape]:
                 replacements.optional[key] = value
         return replacements
 
@@ -159,7 +174,9 @@ class Snapshot:
 
     def record_loss(self, committed: Mapping[str, Value]) -> None:
         """A committed block is missing. It may belong to an array that has replaced one of the snapshot."""
-        if not self._is_loss_handled and (self.superseded or self.select_pending_values(committed)):
+        has_volatile_blocks = not all(self._versions.issuperset(item.versions) for item in committed.values())
+        is_stale = self.superseded or self.select_pending_values(committed)
+        if has_volatile_blocks and is_stale and not self._is_loss_handled:
             self.is_pinned = True
 
     def unpin(self, committed: Mapping[str, Value]) -> None:
@@ -189,6 +206,21 @@ class Snapshot:
         )
         return SnapshotChange(False, list(versions), values, dict.fromkeys(self.superseded))
 
+    def withhold_replacements(
+        self, change: SnapshotChange, retention: SnapshotChange, required: Mapping[str, Value]
+    ) -> SnapshotChange:
+        """Return change without required, and with the synced arrays that those may replace."""
+        shapes = {value.expression.shape for value in required.values()}
+        kept = {
+            key: value
+            for key, value in (retention.superseded | self.superseded).items()
+            if self._synced_shapes.get(key.removeprefix(SNAPSHOT_PREFIX)) in shapes
+        }
+        values = {key: value for key, value in change.durable_values.items() if key not in required}
+        superseded = {key: None for key in self.superseded if key not in kept}
+        new_values = {key: value for key, value in kept.items() if key not in self.superseded}
+        return SnapshotChange(True, change.versions, values, superseded | new_values)
+
     def plan_retention(self, committed: Mapping[str, Value], changed_keys: Collection[str]) -> SnapshotChange:
         """Return the change of a cut that commits in memory only."""
         keys = [key for key in changed_keys if key in self.keys]
@@ -207,6 +239,11 @@ class Snapshot:
         self._confirmed_versions.update(change.versions)
 
 
+def has_scratch_value(values: Mapping[str, Value]) -> bool:
+    """Such a result can replace an array of any shape, so the whole snapshot stays."""
+    return any(reads_scratch(value.expression) for value in values.values())
+
+
 def make_reference_error(values: Iterable[Value]) -> ClusterError:
     """Return the error for the values of Replacements.required."""
     labels = ", ".join(
@@ -214,8 +251,9 @@ def make_reference_error(values: Iterable[Value]) -> ClusterError:
     )
     return ClusterMemoryError(
         "a durable array was dropped or overwritten, and these results need their files and could not be "
-        f"stored: {labels}. The previous durable snapshot stays, and client.recover_arrays() returns "
-        "its values. Drop the results, or call client.sync(allow_references=True) and keep their files"
+        f"stored: {labels}. The previous durable snapshot stays for them, and client.recover_arrays() "
+        "returns its values. Drop the results, or call client.sync(allow_references=True) and keep their "
+        "files"
     )
 
 

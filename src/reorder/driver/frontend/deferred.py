@@ -48,6 +48,11 @@ class DeferredBlock(ContextDecorator):
     def is_active(self) -> bool:
         return not self._has_exited and self.exit_reference() is not None
 
+    @property
+    def is_in_context(self) -> bool:
+        """True in the body and in the tasks that it starts, and false in other tasks of its event loop."""
+        return self in _blocks.get()
+
     def _recreate_cm(self) -> Self:
         return type(self)(self._find_sync_function)
 

@@ -1,9 +1,7 @@
 """A deferred block whose exit does not wait, and the handle of its launches."""
 
-import asyncio
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from math import inf
 from threading import current_thread, main_thread
 from types import TracebackType
@@ -19,26 +17,20 @@ from reorder.errors import LaunchCancelledError
 POLL_SECONDS = 0.02
 
 
-def _get_body_owner() -> tuple[int, object]:
-    """Return the calling thread and its task, because the body of a block can await while others run."""
-    with suppress(RuntimeError):
-        return get_thread_id(), asyncio.current_task()
-    return get_thread_id(), None
-
-
 class DeferredHandle:
     """The launches of one `with reorder.deferred(wait=False)` block."""
 
-    def __init__(self, session: Session, is_block_active: Callable[[], bool]) -> None:
+    def __init__(self, session: Session, block: DeferredBlock, is_block_active: Callable[[], bool]) -> None:
         self._session, self._is_block_active = session, is_block_active
         self._body_error: BaseException | None = None
         self._traceback: TracebackType | None = None
-        self._is_submitted, owner = False, _get_body_owner()
+        self._is_submitted, thread_id = False, get_thread_id()
         session.check_open()
         with session.lock:
             session.enter_sync_point("deferred")  # It does not wait. No batch spans the start of the block.
             self._request = BlockRequest(
-                session.launch_count + 1, lambda: _get_body_owner() == owner and is_block_active()
+                session.launch_count + 1,
+                lambda: get_thread_id() == thread_id and is_block_active() and block.is_in_context,
             )
             session.queue.block_requests.add(self._request)
 
@@ -110,8 +102,12 @@ class DeferredHandle:
             if can_return() and not self.done():
                 raise TimeoutError(timeout_message)
             time.sleep(POLL_SECONDS)
-        # Another thread that waits for later launches holds the lock, and releases the output itself.
-        if request.is_pending or call_with_lock(session.get_lock(), 0, bool):
+        # Another thread that waits for later launches holds the lock. Only output is worth a wait for it.
+        while not (has_lock := request.is_pending or call_with_lock(session.get_lock(), 0, bool)):
+            if not session.queue.output_release.outputs or session.backend.get_time() >= deadline:
+                break
+            time.sleep(POLL_SECONDS)
+        if has_lock:
             with session.get_lock():
                 if request.rollback_error is None and not (request.is_done and session.is_closed):
                     session.enter_sync_point("result")
@@ -149,7 +145,7 @@ class NonblockingBlock(DeferredBlock):
     def __enter__(self) -> DeferredHandle:
         self._token = token = object()  # The same block can be entered again.
         self._handle = handle = DeferredHandle(
-            self._get_session(), lambda: self._token is token and self.is_active
+            self._get_session(), self, lambda: self._token is token and self.is_active
         )
         super().__enter__()
         return handle

@@ -50,6 +50,7 @@ from reorder.primitives.expressions import (
     is_derived,
 )
 from reorder.primitives.recomputation import RECOMPUTED_PREFIX
+from reorder.primitives.scratch_arrays import reads_scratch
 from reorder.protocol.grid import Grid, Region, make_full_region, make_regular_chunks
 
 Result = TypeVar("Result")
@@ -211,11 +212,15 @@ class Session(FrontEnd):
             is_exempt = key in unheld_keys
             if not is_exempt and (key in replacements.required or self._is_worth_storing(value)):
                 try:
-                    with self.suppress_shortage():
-                        self._store_array(registers.get(key) or Register(self, key, value))
-                except (SourceChangedError, CorruptSourceError) as error:
+                    self._store_array(registers.get(key) or Register(self, key, value))
+                except ClusterMemoryError as error:
                     self.waiter.delivery.untrack_error(error)
-                    is_exempt = bool(value.versions)  # Only its operands can be saved, and it keeps them.
+                    is_update = value.expression.shape in snapshot.stored_shapes
+                    is_exempt = not (is_update or reads_scratch(value.expression))
+                except (SourceChangedError, CorruptSourceError, OSError) as error:
+                    self.waiter.delivery.untrack_error(error)
+                    # Only the operands of an unreadable value can be saved, and it keeps them.
+                    is_exempt = key not in replacements.required or bool(value.versions)
             if is_exempt:
                 snapshot.allowed_references = {**snapshot.allowed_references, key: value.expression}
 
