@@ -12,7 +12,8 @@
 - **What went wrong:** With the result stored, the main job at a capacity of 1.2 times its archive read that archive 11 times instead of once. The ordinary plan of the first function runs in passes, whose results are
   separate versions, and a plan with the cache had to write the undivided version, so there was none. It now runs the same passes without their buffers (`divide_last_stage`).
   The cached input also takes the storage of the result's backup, which does not exist before the launch retires, and is freed then. The job reads its archive once again.
-- **Found in the fix:** At 75% to 88% of the capacity, the backups of large blocks overfilled one node in 7 of 20 layouts, and the commit rolled the launch back. Such a result now counts as not fitting.
+- **Found in the fix:** At 75% to 88% of the capacity, the backups of large blocks overfilled one node in 7 of 20 layouts, and the commit rolled the launch back. Every pass had begun at shard 0, so one node had twice the blocks of another. The passes are now rotated, and a result whose planned versions still overfill a node counts as not fitting.
+  Predicting that from the undivided loop did not work: it also refused results whose passes are even.
 - **Cost:** [Measured on the main job](../measurements/cost-of-stored-results.md). Each stored result is copied to a backup, and later results have less capacity, so they can be refused or recomputed. With scratch, a chain of functions that are not proved pure writes every
   result, 5 arrays instead of 2 in `test_loop_writes_only_the_results_that_it_keeps`. A function that writes scratch does not read a cached rechunk, so the file is decoded a second time.
   A function that seeds a global generator runs twice at its launch if its result is not stored.

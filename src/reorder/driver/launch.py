@@ -216,6 +216,7 @@ class Launch:
         "_exit_reference",
         "cache_plan",
         "cached_rechunk",
+        "checks_node_storage",
         "cost",
         "is_selection",
         "module_name",
@@ -247,6 +248,8 @@ class Launch:
         """Whether a fault names a region of an argument of the user's call, and not of an operand."""
         self.regrouped_stage: Stage | None = None
         """A built-in stage whose kernel accepts any box of tiles, so that passes may choose other blocks."""
+        self.checks_node_storage = False
+        """Its results can also be kept in another way, as after NodeOverflowError."""
         self.refusal_reason = ""
         """Why the results have to be stored, for the error if they do not fit."""
         self.is_selection = False

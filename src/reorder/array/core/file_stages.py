@@ -9,7 +9,6 @@ from reorder.array.core.array import Array
 from reorder.array.core.lazy_results import count_output_bytes
 from reorder.array.core.lowering import create_array
 from reorder.array.core.recomputed_results import Retention, add_digest_stage, choose_retention
-from reorder.array.core.redistribution import get_policy
 from reorder.array.core.scratch_results import (
     export_unfit_result,
     should_forward_spilled_result,
@@ -17,13 +16,12 @@ from reorder.array.core.scratch_results import (
     try_forwarding,
 )
 from reorder.driver.frontend.forwarding import NotForwardedError
+from reorder.driver.frontend.node_storage import NodeOverflowError
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.errors import ScratchConflictError, UnrepeatableResultError
-from reorder.primitives.expressions import Expression, Stored, has_rechunk
+from reorder.primitives.expressions import Expression, has_rechunk
 from reorder.primitives.payload import Payload
-from reorder.primitives.planning import get_output_blocks
-from reorder.primitives.recomputation import make_placeholder
 from reorder.primitives.stage import Operand, make_identity_axes
 from reorder.protocol.grid import Grid
 
@@ -53,6 +51,9 @@ def launch_stage(
                     retention = _choose_retention(launch, kernel, plan)
                     can_store_instead = retention is Retention.DIGESTS_IF_POSSIBLE
                 return _add_stage(launch, plan, kernel, retention, stage_options)
+        except NodeOverflowError:
+            retention = _avoid_node_overflow(launch, kernel)
+            can_store_instead = retention is Retention.DIGESTS_IF_POSSIBLE
         except NotForwardedError:
             retention, can_store_instead = Retention.VALUES, False
         except UnrepeatableResultError:
@@ -74,28 +75,18 @@ def _choose_retention(launch: Launch, kernel: Payload, plan: StagePlan) -> Reten
     retention = choose_retention(launch, kernel, plan[0], operands, nbytes)
     if retention is Retention.VALUES and should_forward_spilled_result(launch, nbytes):
         return Retention.DIGESTS if try_forwarding(launch, kernel, operands) else retention
-    if retention is Retention.VALUES and _overfills_node(launch, plan):
-        if cast(Session, launch.session).scratch.is_enabled:
-            return Retention.SCRATCH
-        manifest = kernel.get_manifest()
-        if not (launch.properties.has_side_effects or (manifest and manifest.is_irreproducible)):
-            launch.properties = launch.properties._replace(is_synchronous=True)
-            return Retention.DIGESTS_IF_POSSIBLE
+    if retention is Retention.VALUES and any(has_rechunk(operand.expression) for operand in operands):
+        launch.checks_node_storage = True
     return retention
 
 
-def _overfills_node(launch: Launch, plan: StagePlan) -> bool:
-    """Return whether the result of a rechunked file has blocks so large that its commit would fail."""
-    tiles, operands, outputs, _ = plan
-    if not any(has_rechunk(operand.expression) for operand in operands):
-        return False
-    loop, policy = launch.plan_loop(tiles, operands, True), get_policy(launch)
-    return not all(
-        policy.can_store_blocks(
-            Stored(make_placeholder(shape, dtype)), get_output_blocks(loop, axes, shape), loop.placement
-        )
-        for shape, dtype, axes in outputs
-    )
+def _avoid_node_overflow(launch: Launch, kernel: Payload) -> Retention:
+    if cast(Session, launch.session).scratch.is_enabled:
+        return Retention.SCRATCH
+    manifest = kernel.get_manifest()
+    if launch.properties.has_side_effects or (manifest and manifest.is_irreproducible):
+        return Retention.VALUES
+    return Retention.DIGESTS_IF_POSSIBLE
 
 
 def _add_stage(
@@ -103,6 +94,8 @@ def _add_stage(
 ) -> list[Array]:
     tiles, operands, outputs, output_tiles = plan
     results: Sequence[Expression] | None = None
+    if retention is Retention.DIGESTS_IF_POSSIBLE:
+        launch.properties = launch.properties._replace(is_synchronous=True)
     if retention not in (Retention.VALUES, Retention.SCRATCH):
         results = add_digest_stage(launch, kernel, tiles, operands, outputs, stage_options)
     if results is None:

@@ -70,7 +70,6 @@ def choose_retention(
         return Retention.VALUES
     if nbytes > session.get_free_bytes():
         return Retention.DIGESTS
-    launch.properties = launch.properties._replace(is_synchronous=True)
     return Retention.DIGESTS_IF_POSSIBLE
 
 

@@ -11,8 +11,9 @@ from reorder.driver.frontend.atomic import apply_steps
 from reorder.driver.frontend.batch import LogRecord, continues_chain, count_bytes_per_copy
 from reorder.driver.frontend.faults import FaultHistory, make_fault
 from reorder.driver.frontend.inventory import describe_largest_arrays
-from reorder.driver.frontend.node_storage import exceeds_node_storage
+from reorder.driver.frontend.node_storage import NodeOverflowError, exceeds_node_storage
 from reorder.driver.frontend.registers import Retention
+from reorder.driver.frontend.result_cache import WORKING_SET_FACTOR
 from reorder.driver.frontend.submission import LaunchQueue
 from reorder.driver.frontend.waiting import Waiter
 from reorder.driver.launch import Launch, Origin
@@ -164,14 +165,14 @@ class Admission:
                     return True
         return self._request_shard_return(nbytes)
 
-    def reclaim_node_storage(self, result: Version, inputs: Collection[Version]) -> bool:
-        """Like reclaim_storage, for the blocks of result on each node."""
+    def reclaim_node_storage(self, result: Version, inputs: Collection[Version], new_bytes: int = 0) -> bool:
+        """Like reclaim_storage, for the blocks of result on each node. new_bytes of inputs are new too."""
         channel = self._queue.channel
 
         def has_space(is_rest_even: bool) -> bool:
             if (view := channel.view) is None or not any(shard.holders for shard in view.shards):
                 return True
-            stored_bytes = channel.stored_bytes + self._queue.get_unretired_load().nbytes
+            stored_bytes = channel.stored_bytes + self._queue.get_unretired_load().nbytes + new_bytes
             return not exceeds_node_storage(view, result, inputs, stored_bytes, is_rest_even)
 
         if has_space(is_rest_even=False):
@@ -179,6 +180,15 @@ class Admission:
         # A commit would copy a version that the next line may replace, and could itself overfill a node.
         self._waiter.wait_for_level(SyncLevel.OBSERVABLE)
         return has_space(is_rest_even=True)
+
+    def check_node_storage(self, launch: Launch) -> None:
+        """Raise NodeOverflowError if the results of launch, as its passes place them, overfill a node."""
+        versions = {version: None for _, value in launch.writes for version in value.versions}
+        nbytes = sum(version.nbytes for version in versions)
+        if not self._queue.is_predicting and nbytes > self.get_free_bytes() / WORKING_SET_FACTOR:
+            *others, largest = sorted(versions, key=lambda version: version.nbytes)
+            if not self.reclaim_node_storage(largest, others, nbytes - largest.nbytes):
+                raise NodeOverflowError
 
     def _request_shard_return(self, nbytes: int) -> bool:
         """Return whether nbytes fit once the members that lost their shards for being slow have them back."""

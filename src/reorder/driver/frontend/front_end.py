@@ -283,6 +283,8 @@ class FrontEnd:
             is_producer = launch.cached_rechunk or any(stage.digested for stage in launch.stages)
             if (record.properties.reads_sources or is_producer) and self.add_passes(launch, caller):
                 record = make_log_record(launch, caller)
+            if launch.checks_node_storage:
+                self.admission.check_node_storage(launch)
             self.admission.admit_work(launch)
         self.admission.admit_launch(launch.origin, record, launch.refusal_reason, launch.is_selection)
         if caller is not None and record.properties.is_fallible:

@@ -19,6 +19,10 @@ RESERVE_FRACTION = 0.05
 """Of the storage of a node, for fetched fragments. At least one block is reserved, for fragmentation."""
 
 
+class NodeOverflowError(Exception):
+    """A launch with checks_node_storage has not been submitted, because its commit would overfill a node."""
+
+
 def _count_member_bytes(view: View, shard_bytes: NDArray[np.float64]) -> NDArray[np.float64]:
     shards, members = np.array(
         [(i, member) for i, item in enumerate(view.shards) for member in item.holders]

@@ -65,6 +65,8 @@ from reorder.protocol.version import Placement, Version, encode_dtype
 
 INNER_BUFFER_WEIGHT = 1.5
 """The share of the budget for the buffers that fill a buffer, relative to its own. They include halos."""
+GOLDEN_FRACTION = (5**0.5 - 1) / 2
+"""Any number of its multiples is spread evenly over a ring."""
 
 
 _known_reads: ContextVar[dict[object, SharedReads] | None] = ContextVar("known_reads", default=None)
@@ -188,9 +190,16 @@ class PassPlanner:
         keeps_buffers = is_last and len(boxes) == 1
         marked = self._add_marker(stage) if _is_sink(stage) and not keeps_buffers else stage
         parts, passes = [], []
-        for box in boxes:
+        # The passes of a stored result would otherwise put their few blocks on the same nodes.
+        is_stored = stage is self._launch.regrouped_stage and stage.digested is None
+        shard_step = GOLDEN_FRACTION * stage.loop.placement.shard_count * is_stored
+        for index, box in enumerate(boxes):
             operands, buffers = self._add_buffers(stage, shared, box, inner_budget)
-            part = marked if len(boxes) == 1 else self._restrict_stage(marked, box, can_regroup)
+            part = (
+                marked
+                if len(boxes) == 1
+                else self._restrict_stage(marked, box, can_regroup, int(index * shard_step))
+            )
             passes.append(part)
             results = self._append_stage(replace(part, operands=operands), reported, is_buffer)
             parts.append(results[len(marked.outputs) - len(stage.outputs) :])
