@@ -12,6 +12,10 @@ The controller was the parent of the coordinators' launcher, so its death ended 
 | A supervisor process above the controller | Its death is the same single crash |
 | The user's process, as in `LocalCluster` | Chosen. The death of that process ends the cluster in any case, and the last checkpoint needs one implementation |
 
+Each coordinator has its own launcher, so a launcher's death is the crash of one replica. Restarting a shared one from the logs was rejected: three replicas
+that restart at once need their disks to be intact, another cluster's start removes an unlocked temporary directory, and a suspended owner would miss the
+nodes' `death_timeout`.
+
 The controller cancels the jobs when the coordinators have exited, and at no other time. That one rule covers `close()`, the owner's death and
 `reorder down`, and it orders the cancellation after the last checkpoint without a message. The controller ignores SIGTERM: a logout signals the
 owner too, and the queued jobs must still be cancelled then.

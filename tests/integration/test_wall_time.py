@@ -10,6 +10,7 @@ import pytest
 
 import reorder as ro
 from tests.batch_support import install_stub_scheduler
+from tests.slurm_support import ROOT_DIRECTORY
 from tests.support import wait_until
 
 JOB_NUMBERS = (1, 2)
@@ -77,16 +78,24 @@ def test_wall_time_keeps_the_acknowledged_value_and_close_succeeds(
 
 
 @pytest.mark.long
-def test_jobs_of_a_killed_program_outlast_its_last_checkpoint(scheduler, tmp_path):
+@pytest.mark.parametrize("killed_launcher_count", [0, 1])
+def test_jobs_of_a_killed_program_outlast_its_last_checkpoint(scheduler, tmp_path, killed_launcher_count):
+    """A killed launcher takes only its own coordinator along."""
     source = f"""
 import os, reorder as ro
+from tests.support import wait_until
 cluster = ro.SlurmCluster(2, cores=1, memory="512MiB", interface="lo", checkpoint={str(tmp_path / "store")!r})
 client = ro.connect(cluster)
-for step in range(3):
-    client.publish("step", ro.full(1 << 18, step, chunks=1 << 16).persist())
+steps = [ro.full(1 << 18, step, chunks=1 << 16).persist() for step in range(3)]
+client.publish("step", steps[0])
+if {killed_launcher_count}:
+    os.kill(cluster._launcher.pid, 9)
+    wait_until(lambda: not cluster.get_status(60).replicas[0].is_reachable)
+for step in steps[1:]:
+    client.publish("step", step)
 os.kill(os.getpid(), 9)
 """
-    assert subprocess.run([sys.executable, "-c", source]).returncode == -signal.SIGKILL
+    assert subprocess.run([sys.executable, "-c", source], cwd=ROOT_DIRECTORY).returncode == -signal.SIGKILL
     wait_until(lambda: not scheduler.count_active_jobs(), timeout=120)
     assert scheduler.get_states() == ["CANCELLED"] * 2
     assert read_resumed_step(tmp_path / "store") == 2

@@ -22,9 +22,10 @@ import msgspec
 
 from reorder.coordinator.admin import get_status
 from reorder.coordinator.config import ClusterSettings
-from reorder.deploy.addresses import get_bind_host, get_interface_address
+from reorder.deploy.addresses import get_interface_address
 from reorder.deploy.batch.client_checks import POLL_SECONDS, wait_for_batch_nodes
 from reorder.deploy.batch.controller_handle import ControllerArguments, ControllerHandle
+from reorder.deploy.batch.coordinators import CoordinatorLauncher
 from reorder.deploy.batch.job_script import JobTemplate
 from reorder.deploy.batch.schedulers import JobRequest, PBSScheduler, Scheduler, SlurmScheduler
 from reorder.deploy.batch.state import (
@@ -43,10 +44,7 @@ from reorder.deploy.checkpointing import (
     record_checkpoint_settings,
 )
 from reorder.deploy.directories import CONNECTION_FILE_NAME, create_private_directory
-from reorder.deploy.host import start_coordinator
-from reorder.deploy.launcher import Launcher
 from reorder.deploy.local import list_inherited_modules
-from reorder.deploy.local_servers import COORDINATOR_NAMES
 from reorder.deploy.resources import check_count, parse_size
 from reorder.driver.frontend.process_exit import close_at_exit
 from reorder.driver.frontend.session import Session, get_session, is_session_deferred, notify_shutdown
@@ -58,12 +56,10 @@ from reorder.files.scratch_location import (
 )
 from reorder.notebook.markup import format_bytes, render_card, render_fields, render_table
 from reorder.protocol.coordination import ClusterStatus
-from reorder.transport.address import format_address
-from reorder.transport.credentials import ConnectionInfo, Credentials, write_connection_file
+from reorder.transport.credentials import write_connection_file
 
 _DEFAULT_SETTINGS = ClusterSettings()
 _MAX_RENDERED_JOB_COUNT = 50
-_STARTUP_TIMEOUT = 60.0
 _UNIT_SECONDS = {"ms": 0.001, "": 1, "s": 1, "m": 60, "h": 3600}
 
 
@@ -186,11 +182,12 @@ class BatchCluster:
             )
             self.job_script()  # Rejects text that a directive cannot hold.
             create_private_directory(self.log_directory)
-            self._launcher = stack.enter_context(Launcher(None))
-            self.connection = _start_coordinators(self._launcher, host, settings)
+            self._launcher = CoordinatorLauncher()
+            stack.callback(self._launcher.close)
+            self.connection = self._launcher.start_coordinators(host, settings)
             self._coordinators = self.connection.coordinators
             write_connection_file(self.address, self.connection)
-            record_scratch_defaults(self.address, self.connection, scratch_defaults, self._launcher.pid)
+            record_scratch_defaults(self.address, self.connection, scratch_defaults, self._owner_pid)
             record_checkpoint_settings(self.address, self.connection, checkpoint_settings)
             write_job_table(
                 self._directory, msgspec.json.encode(JobTable(replica_count=settings.replica_count))
@@ -202,7 +199,7 @@ class BatchCluster:
                 self.connection,
                 settings.replica_count,
                 self._owner_pid,
-                self._launcher.pid,
+                self._launcher.get_launcher_pids(),
                 os.getcwd(),
                 dict(os.environ),
             )
@@ -437,16 +434,6 @@ def _choose_coordinator_host(interface: str | None, options: Mapping[str, str]) 
         raise ValueError(
             f"{error}. If only the jobs have it, add scheduler_options={{'interface': ...}}"
         ) from None
-
-
-def _start_coordinators(launcher: Launcher, host: str, settings: ClusterSettings) -> ConnectionInfo:
-    """Return once they have a leader."""
-    addresses = [format_address(host, launcher.reserve_port(get_bind_host(host))) for _ in COORDINATOR_NAMES]
-    connection = ConnectionInfo(addresses, Credentials.generate())
-    for name, address in zip(COORDINATOR_NAMES, addresses, strict=True):
-        start_coordinator(launcher, name, connection, address, settings, bootstrap=True)
-    get_status(connection, _STARTUP_TIMEOUT)
-    return connection
 
 
 def _expand_path(path: str | os.PathLike[str]) -> Path:

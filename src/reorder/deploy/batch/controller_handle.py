@@ -30,8 +30,8 @@ class ControllerArguments(NamedTuple):
     connection: ConnectionInfo
     replica_count: int
     owner_pid: int
-    launcher_pid: int
-    """Of the parent of the coordinators."""
+    launcher_pids: list[int]
+    """Of the parents of the coordinators."""
     working_directory: str
     environment: dict[str, str]
     """The jobs inherit these two, which a restart must therefore not change."""

@@ -28,10 +28,9 @@ STEP_SECONDS = 1.0
 POLL_SECONDS = 0.05
 
 
-def _is_launcher_running(arguments: ControllerArguments) -> bool:
+def _is_process_running(pid: int) -> bool:
     with suppress(psutil.NoSuchProcess):
-        process = psutil.Process(arguments.launcher_pid)
-        return bool(process.status() != psutil.STATUS_ZOMBIE)
+        return bool(psutil.Process(pid).status() != psutil.STATUS_ZOMBIE)
     return False
 
 
@@ -47,7 +46,7 @@ def _serve_request(control: Connection, controller: JobController) -> None:
 def _run_steps(control: Connection, controller: JobController, arguments: ControllerArguments) -> None:
     """Return once the coordinators have exited: at close, after the owner's death, or by `reorder down`."""
     step_time = 0.0
-    while _is_launcher_running(arguments):
+    while sum(map(_is_process_running, arguments.launcher_pids)) > len(arguments.launcher_pids) // 2:
         is_closing = control.closed and os.getppid() == arguments.owner_pid
         if time.monotonic() >= step_time and not is_closing:
             controller.advance()
