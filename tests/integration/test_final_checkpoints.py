@@ -157,7 +157,7 @@ def test_next_cluster_reports_a_failed_final_write_and_ignores_a_killed_one(tmp_
 def test_standby_writes_for_a_suspended_client_which_then_continues(tmp_path):
     program = CLIENT_PROGRAM + "os.kill(os.getpid(), signal.SIGSTOP)\nassert int(x.sum()) == 72"
     with start_cluster(tmp_path, driver_timeout=3) as cluster:
-        process = subprocess.Popen([sys.executable, "-c", program, cluster.address])
+        process = subprocess.Popen([sys.executable, "-c", program, cluster.address], start_new_session=True)
         try:
             wait_until(lambda: list_latest_names(tmp_path) == ["first", "second"])
             assert read_saved_arrays(tmp_path)["second"].sum() == 81
