@@ -10,6 +10,7 @@
   | `pbs_moved_job_hangs_connect` | State M stays after the job's end | Substate 92 is the end. Each state of the manuals has a row in `job_states.py`, and an unknown one counts as running |
   | `scale_to_one_queued_job_can_never_commit` | The remaining job had been sized for a higher target | `scale` replaces jobs that have fewer than `replicas` nodes in total |
   | `long_launch_is_cancelled_although_tasks_finish` | The count of finished tasks restarts in each epoch | Progress is a block that has finished in no earlier epoch |
+  | `connect` waited for ever on a full home directory | It waited for `jobs.json` to show the members | It waits at most 10 s for that |
   | Other users could read the jobs' logs | They had the user's umask | The log has mode 0600 and a new `log_directory` 0700. Tasks keep the user's umask |
 
 - **Failed attempts:** Summing the tasks that ran, without the reused ones, over all epochs still cancelled the launch. A task that keeps running

@@ -10,3 +10,6 @@
 - **Test:** `test_killed_controller_loses_nothing_and_is_restarted`, `test_new_controller_continues_a_drain_and_adapts`,
   `test_new_controller_finds_the_job_of_an_unanswered_submission`. `test_loop_outlives_three_generations_of_jobs` kills it on Slurm, and
   `test_jobs_of_a_killed_program_outlast_its_last_checkpoint` kills a launcher.
+
+A failure of the user's host still ends the cluster, because it has all three coordinators. They would have to run in the jobs, and move with each
+replacement. That was not attempted, for lack of time: `tests/known_issues/test_batch_login_host.py`.

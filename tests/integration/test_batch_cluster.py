@@ -368,6 +368,17 @@ def test_jobs_end_with_a_killed_program(scheduler, victim):
     assert scheduler.get_states() == ["CANCELLED" if victim == "program" else "FAILED"] * 3
 
 
+@pytest.mark.long
+def test_wait_for_nodes_ends_although_the_table_cannot_be_written(start_cluster, scheduler, caplog):
+    scheduler.configure(max_running_count=0)
+    cluster = start_cluster(n_workers=2)
+    blocking_path = Path(cluster.address).with_name("jobs.json.new")
+    wait_until(lambda: not subprocess.run(["mkdir", blocking_path]).returncode)  # It may be in use.
+    scheduler.configure()
+    cluster.wait_for_nodes(timeout=120)
+    assert "Cannot write the table of jobs" in caplog.text
+
+
 def kill_controller(cluster):
     os.kill(cluster._controller.pid, signal.SIGKILL)
 

@@ -20,6 +20,8 @@ from reorder.transport.credentials import ConnectionInfo
 
 POLL_SECONDS = 0.2
 NOTICE_DELAY_SECONDS = 2.0
+TABLE_TIMEOUT = 10.0
+"""For which a wait lets the table catch up with the members. A full file system freezes it."""
 _AWAITED_PHASES = (Phase.QUEUED, Phase.STARTING, Phase.FAILING)
 QUORUM_DELAY_SECONDS = 1.0
 """Two heartbeat intervals."""
@@ -40,12 +42,14 @@ def wait_for_batch_nodes(
 
     Print each new reason for which jobs are queued, and raise as soon as the jobs cannot bring those nodes.
     """
-    start_time, printed_notice = time.monotonic(), ""
+    start_time, printed_notice, join_time = time.monotonic(), "", inf
     while (table := read_job_table(address)) is not None:
         status = get_status(connection)
         expected_count = table.replica_count if node_count is None else node_count
-        if len(status.members) >= expected_count and table.node_count >= expected_count:
-            return
+        if len(status.members) >= expected_count:
+            join_time = min(join_time, time.monotonic())
+            if table.node_count >= expected_count or time.monotonic() - join_time > TABLE_TIMEOUT:
+                return
         # A client may connect to a cluster that cannot commit, to read what is left.
         awaited_count = table.count_awaited_nodes(*_AWAITED_PHASES)
         if table.node_count + awaited_count < expected_count:
