@@ -17,6 +17,7 @@ PACKING = {"rain": {"dtype": "int16", "scale_factor": 0.01, "_FillValue": -1}}
 HANDLE_FACTORIES = {
     "memmap": lambda path: np.lib.format.open_memmap(path, "w+", float, (20_000,)),
     "memmap view": lambda path: np.asarray(np.memmap(path, float, "w+", shape=4))[::2],
+    "strided view": lambda path: np.lib.stride_tricks.as_strided(np.memmap(path, float, "w+", shape=4)),
     "text file": lambda path: open(path, "w+"),  # noqa: SIM115
     "temporary directory": lambda path: tempfile.TemporaryDirectory(dir=path.parent),
 }
@@ -93,16 +94,20 @@ def test_failed_write_in_a_task_leaves_the_old_files(map_function, tmp_path, nam
     assert read_files(tmp_path) == expected
 
 
-def test_failed_save_mfdataset_in_a_new_executor_writes_no_file(tmp_path):
-    def save_files(paths):
-        datasets = [xr.Dataset({"rain": ("time", [value], {}, PACKING["rain"])}) for value in (1.0, 1000.0)]
-        xr.save_mfdataset(datasets, paths)
+@pytest.mark.parametrize("earlier_write_count", [0, 4])
+def test_failed_save_mfdataset_writes_no_file(tmp_path, earlier_write_count):
+    def save_files(values):
+        datasets = [xr.Dataset({"rain": ("time", [value], {}, PACKING["rain"])}) for value in values]
+        datasets[0].attrs = {}  # The executor restores the modules of a function that assigns attributes.
+        xr.save_mfdataset(datasets, [tmp_path / "a.nc", tmp_path / "b.nc"])
 
-    with ro.LocalCluster(2, "256MiB", executors_per_node=1) as cluster, ro.connect(cluster.address):
-        for _ in range(3):
-            with pytest.raises(ValueError, match="rain"):
-                ro.map(save_files, [[tmp_path / "a.nc", tmp_path / "b.nc"]], side_effects=True)
-            assert read_files(tmp_path) == {}
+    with ro.LocalCluster(2, "512MiB", executors_per_node=1) as cluster, ro.connect(cluster.address):
+        for _ in range(earlier_write_count):
+            ro.map(save_files, [[1.0, 2.0]], side_effects=True)
+        expected = read_files(tmp_path)
+        with pytest.raises(ValueError, match="rain"):
+            ro.map(save_files, [[3.0, 1000.0]], side_effects=True)
+    assert read_files(tmp_path) == expected
 
 
 @pytest.mark.parametrize("suffix", [".nc", ".zarr"])

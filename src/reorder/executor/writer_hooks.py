@@ -45,18 +45,19 @@ def _retry_conflicts(write: Callable[[], Any]) -> Any:
 
 
 def _wrap_writer(owner: Any, name: str, enter_write: WriteContext) -> None:
-    original = getattr(owner, name)
+    original, patched = getattr(owner, name), None
 
     @wraps(original)
     def call_writer(*args: Any, **options: Any) -> Any:
+        nonlocal patched
         is_outermost = getattr(owner, name) is call_writer
         import_module(_INSTALLER_MODULE)
-        # The import may have put a patch around this function.
-        is_patched = is_outermost and getattr(owner, name) is not call_writer
+        if is_outermost and getattr(owner, name) is not call_writer:
+            patched = getattr(owner, name)  # The import has put a patch around this function.
+        elif is_outermost and patched:
+            setattr(owner, name, patched)  # The end of that task has restored the module.
         with enter_write():
-            return _retry_conflicts(
-                partial(getattr(owner, name) if is_patched else original, *args, **options)
-            )
+            return _retry_conflicts(partial((is_outermost and patched) or original, *args, **options))
 
     setattr(owner, name, call_writer)
 

@@ -104,7 +104,7 @@ def make_read_only(values: NDArray[Any]) -> NDArray[Any]:
 
 def _is_file_mapping(values: Any) -> bool:
     """Return whether a write to values reaches the file of an np.memmap."""
-    while isinstance(values.base, np.ndarray):
+    while hasattr(values.base, "base"):  # as_strided puts another object between two arrays.
         values = values.base
     return isinstance(values, np.memmap) and values.mode in ("r+", "w+")
 
