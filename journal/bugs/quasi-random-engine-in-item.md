@@ -8,7 +8,8 @@
 
 **Fix.** An engine counts as a generator of its item. One that items share is captured, and so refused.
 
-**Failed attempts.** Returning the whole `__dict__` failed for `LatinHypercube`, whose bound method refers to the engine.
+**Failed attempts.** Returning the whole `__dict__` failed for `LatinHypercube`, whose bound method refers to the engine. Omitting only the
+callables replaced `rng` by a copy, while the `partial` of `optimization=` kept the old one, which gave other samples. Only plain data is returned now.
 
 **Cost.** None.
 

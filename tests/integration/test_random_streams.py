@@ -182,12 +182,16 @@ def test_a_quasi_random_sequence_is_rejected_unless_each_tile_selects_its_part(c
     np.testing.assert_array_equal(points, engine.random(TILE_COUNT)[:, 0])
 
 
+@pytest.mark.parametrize("optimization", [None, "random-cd"])
 @pytest.mark.parametrize("name", ["Sobol", "Halton", "LatinHypercube"])
-def test_a_quasi_random_engine_of_one_item_continues(client, name):
+def test_a_quasi_random_engine_of_one_item_continues(client, name, optimization):
     def draw_points(engine):
-        return engine.random(2).tolist()
+        return engine.random(8).tolist()
 
-    engines, references = ([getattr(scipy.stats.qmc, name)(1, seed=seed) for seed in (1, 2)] for _ in "ab")
+    def create_engines():
+        return [getattr(scipy.stats.qmc, name)(2, seed=seed, optimization=optimization) for seed in (1, 2)]
+
+    engines, references = create_engines(), create_engines()
     for _ in range(2):
         assert ro.map(draw_points, engines) == list(map(draw_points, references))
     assert draw_points(engines[0]) == draw_points(references[0])

@@ -18,6 +18,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from reorder.user_code.cache_entries import list_plain_data
 from reorder.user_code.code_facts import analyze_code, get_function_state
 from reorder.user_code.code_loading import set_function_state
 from reorder.user_code.code_pickling import CodePickler
@@ -159,14 +160,15 @@ def pickle_item(
     return _ItemPickler(shared).pickle_item(item, states)
 
 
+def _get_generator_state(generator: Any) -> Any:
+    """Of a quasi-random engine, only the plain data: its generators are restored in place."""
+    if hasattr(generator, "__setstate__"):
+        return generator.__reduce__()[2]
+    return {name: value for name, value in vars(generator).items() if list_plain_data(value)}
+
+
 def list_generator_states(generators: Sequence[Any]) -> list[tuple[Any, Any]]:
-    """A quasi-random engine has no __setstate__. Its bound methods would refer to a copy of it."""
-    return [
-        (item, item.__reduce__()[2])
-        if hasattr(item, "__setstate__")
-        else (item, {name: value for name, value in vars(item).items() if not callable(value)})
-        for item in generators
-    ]
+    return [(generator, _get_generator_state(generator)) for generator in generators]
 
 
 def restore_generator(generator: Any, state: Any) -> None:
