@@ -9,6 +9,7 @@
 **Fix.** The executor's `logging.lastResort` sends each record with the task's output, and the client passes it to its own logger. The root's handlers are restored after a task.
 
 **Failed attempts.** A handler on the executor's root was rejected before it was built: a record would reach a file twice if a setup adds a handler in both processes.
+The first version turned NumPy's numbers into strings, and ignored the client's levels for a function that does not name `logging`.
 
 **Cost.** A record takes about 500 bytes. Those of a library that has a `NullHandler` are still not forwarded.
 

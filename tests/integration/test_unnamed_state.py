@@ -1,5 +1,6 @@
 """State that a function uses without naming it as a global reaches its tasks, or the launch raises."""
 
+import asyncio
 import builtins
 import logging
 import marshal
@@ -161,6 +162,20 @@ def test_log_records_of_tasks_reach_the_handlers_of_the_client(client, caplog):
     )
     assert "KeyError: 'lima'" in caplog.text
     assert "skipped rome" in ro.get_fault(raised.value).output
+
+
+def test_log_records_keep_numbers_and_follow_the_levels_of_the_client(client, caplog):
+    def log_in_library(_):
+        (loop := asyncio.new_event_loop()).default_exception_handler({"message": "library record"})
+        loop.close()
+
+    ro.map(lambda value: logging.warning("done", extra={"mean": value}), [np.float32(1.5)])
+    assert [item.mean for item in caplog.records if item.name == "root"] == [1.5]
+    for level, count in ((logging.CRITICAL, 0), (logging.ERROR, 1)):
+        with caplog.at_level(level, "asyncio"):
+            caplog.handler.setLevel(logging.NOTSET)
+            ro.map(log_in_library, [0])
+        assert caplog.text.count("library record") == count
 
 
 def test_log_records_beyond_the_limit_of_output_are_truncated(client, caplog, capsys):

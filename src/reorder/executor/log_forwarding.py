@@ -6,8 +6,14 @@ from collections.abc import Callable
 from functools import wraps
 from typing import Any
 
+import numpy as np
+
 _LOCAL_FIELDS = frozenset(["args", "exc_info", "message", "msg"])
 _FORMATTER = logging.Formatter()
+
+
+def _encode_value(value: object) -> object:
+    return value.item() if isinstance(value, np.bool_ | np.integer | np.float16 | np.float32) else str(value)
 
 
 class _ForwardingHandler(logging.Handler):
@@ -19,7 +25,7 @@ class _ForwardingHandler(logging.Handler):
         try:
             text = _FORMATTER.format(record)  # This also sets record.message and record.exc_text.
             fields = {name: value for name, value in vars(record).items() if name not in _LOCAL_FIELDS}
-            line = json.dumps(fields | {"msg": record.message}, default=str, skipkeys=True)
+            line = json.dumps(fields | {"msg": record.message}, default=_encode_value, skipkeys=True)
         except Exception:
             self.handleError(record)
         else:

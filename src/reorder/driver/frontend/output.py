@@ -15,7 +15,11 @@ def _handle_log_records(text: str) -> None:
     for record in map(logging.makeLogRecord, map(json.loads, text.splitlines())):
         if (logger := logging.getLogger(record.name)) is logging.root and not logger.handlers:
             logging.basicConfig()  # As logging.warning does.
-        logger.handle(record)
+        if record.levelname.startswith("Level "):
+            record.levelname = logging.getLevelName(record.levelno)
+        # An executor that has not received the levels passes all warnings. A lower level was enabled there.
+        if record.levelno < logging.WARNING or logger.isEnabledFor(record.levelno):
+            logger.handle(record)
 
 
 class OutputRelease:
