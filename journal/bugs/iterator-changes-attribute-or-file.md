@@ -7,9 +7,10 @@
 **Cause.** Only the attributes that the user's code names were compared, and no files.
 
 **Fix.** All attributes of an instance are compared unless its variable is used only to access attributes. A file whose path is in an item, a variable or the code is
-compared by its change time, or by its digest if it is small and new. A difference raises `PicklingError`.
+compared by its size and modification time, or by its digest if it is small and new. A difference raises `PicklingError`.
 
-**Failed attempts.** None.
+**Failed attempts.** The first version refused ordinary programs: it counted a closure over `self`, the `return self` of `__enter__` and the `self` of
+any class as passing an object, and a `chmod` as a change.
 
 **Cost.** Two `stat` calls for each path that a generator yields. An iterator that counts in an object which the calls pass on is refused, as is one that appends to a
 file which they name. A path that the calls compute is not compared.

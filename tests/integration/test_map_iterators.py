@@ -396,3 +396,30 @@ def test_an_iterator_may_write_a_file_for_each_item(client, tmp_path):
             yield path
 
     assert ro.map(Path.read_text, write_namelists()) == ["1", "2", "3"]
+
+
+def test_an_object_may_count_its_items_beside_closures_and_other_classes(client):
+    class Job:
+        item_count, factor, parameters = 0, 2, Parameters()
+
+        def __enter__(self):
+            return self
+
+        def generate_items(self):
+            for self.item_count in range(3):
+                yield 3
+
+        def process(self, stop):
+            return sum(self.factor * value for value in range(stop)), self.parameters.render()
+
+    job = Job()
+    assert ro.map(job.process, job.generate_items()) == [(6, "0.3")] * 3
+
+
+def test_an_iterator_may_change_the_mode_of_a_file(client, tmp_path):
+    def protect_downloads():
+        (path := tmp_path / "download").write_bytes(bytes(2 << 20))
+        yield path
+        path.chmod(0o444)
+
+    assert ro.map(lambda path: len(path.read_bytes()), protect_downloads()) == [2 << 20]

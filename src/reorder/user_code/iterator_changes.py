@@ -26,7 +26,7 @@ import cloudpickle
 import numpy as np
 from xxhash import xxh3_128
 
-from reorder.user_code.cached_files import can_have_changed, read_signature
+from reorder.user_code.cached_files import can_have_changed
 from reorder.user_code.captures import check_capturable
 from reorder.user_code.client_settings import _is_sent
 from reorder.user_code.code_facts import analyze_code, get_function_state
@@ -83,12 +83,16 @@ def _is_plain_instance(value: object) -> bool:
 @lru_cache(maxsize=4096)
 def _list_passed_names(code: CodeType) -> set[str]:
     """Return the variables and attributes whose values code uses other than to access an attribute."""
-    pairs = pairwise(item for part in iterate_code(code) for item in dis.get_instructions(part))
     names: set[str] = set()
-    for first, second in pairs:
-        if "LOAD" in first.opname and "CONST" not in first.opname:
-            loaded = first.argval if type(first.argval) is tuple else [first.argval]  # It can load two.
-            names.update(loaded[:-1] if second.opname.endswith(("_ATTR", "_METHOD")) else loaded)
+    for part in iterate_code(code) if code.co_name != "__enter__" else ():
+        for first, second in pairwise(dis.get_instructions(part)):
+            if "LOAD" in first.opname and "CONST" not in first.opname:
+                loaded = first.argval if type(first.argval) is tuple else [first.argval]  # It can load two.
+                cells = () if "DEREF" in first.opname else part.co_cellvars + part.co_freevars
+                passed = loaded[:-1] if second.opname.endswith(("_ATTR", "_METHOD")) else loaded
+                names.update(name for name in passed if name not in cells or "ATTR" in first.opname)
+    if "self" in names and "self" not in code.co_freevars:  # It stands for the instances of one class.
+        return names - {"self"} | {code.co_qualname.rpartition(".")[0] + ".self"}
     return names
 
 
@@ -170,9 +174,10 @@ class _Snapshot(NamedTuple):
 def _read_file_state(path: str, needs_digest: bool) -> object:
     """A timestamp does not show a second change within its tick, so a small new file has a digest."""
     with suppress(OSError):
-        if needs_digest and os.path.getsize(path) <= MAX_HASHED_FILE_BYTES:
+        if (status := os.stat(path)).st_size <= MAX_HASHED_FILE_BYTES and needs_digest:
             return xxh3_128(Path(path).read_bytes()).digest()
-    return read_signature(path)
+        return status.st_ino, status.st_size, status.st_mtime_ns
+    return None
 
 
 def _read_settings() -> dict[str, Any]:
@@ -199,13 +204,13 @@ class IteratorWatch:
         self._names: set[str] = set()
         """Those that the visited code uses. Other attributes, such as the iterator's counter, may change."""
         self._passed_names = {""}
-        self._names_by_id = defaultdict[int, set[str]](lambda: {"self"})
+        self._names_by_id = defaultdict[int, set[str]](set)
         """The variables that hold each instance, and "" if a container does. Other code may get all of it."""
         self._file_states: dict[str, object] = {}
         self._new_strings, self._function_paths = list[Any](), list[str]()
         self._lazy_variables: dict[int, Any] = {}
         self._pending: list[Any] = _DigestPickler(self._settings, {}).references
-        self._watch_variable(_Variable({"self": function}, "self"))
+        self._watch_variable(_Variable({"function": function}, "function"))
 
     def check_item(self, new_code: Iterable[Any], named_paths: Iterable[bytes] = ()) -> None:
         """Call this for each item, with the code that no earlier item holds."""
@@ -327,7 +332,9 @@ class IteratorWatch:
                 if name.startswith("__") and type(value) is FunctionType and name not in _UNREAD_SPECIAL_NAMES
             )
         elif not isinstance(owner, ModuleType) and (
-            "__dict__" in self._names or self._passed_names & self._names_by_id[id(owner)]
+            any(f"{base.__qualname__}.self" in self._passed_names for base in type(owner).__mro__)
+            or "__dict__" in self._names
+            or self._passed_names & self._names_by_id[id(owner)]
         ):
             names.update(namespace)
         return {name for name in names if type(getattr(type(owner), name, None)) is not cached_property}
