@@ -139,6 +139,24 @@ def test_repeated_uploads_repeat_no_function_and_no_increment(
     assert (tmp_path / "calls").read_text() == "xx"
 
 
+@pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
+def test_update_is_discarded_if_a_delete_marker_outranks_an_upload(url, options, monkeypatch):
+    """zarr-python deletes a chunk of fill values, even an absent one whose upload has begun."""
+    complete_upload = S3Client.complete_upload
+
+    async def complete_below_marker(client, key, upload):
+        await complete_upload(client, key, upload)
+        await client.delete_objects([key] if key == "rain/c/1" else [])
+
+    target = {"store": url, "storage_options": options}
+    make_dataset(1, rain=1).chunk().to_zarr(**target)
+    old_objects = read_objects(url, options)
+    monkeypatch.setattr(S3Client, "complete_upload", complete_below_marker)
+    with pytest.raises(FileNotFoundError, match="the write was discarded"):
+        make_dataset(2, rain=2).chunk(time=1).to_zarr(**target, append_dim="time")
+    assert read_objects(url, options) == old_objects
+
+
 def test_prefix_of_an_incomplete_upload_is_no_entry(url, options, monkeypatch):
     """With a delimiter, a directory bucket lists it."""
     list_names = S3Client.list_names

@@ -61,6 +61,8 @@ class Plan(Struct):
     """Those in copied that create an empty group above a new array, and so need not follow that array."""
     overwritten: dict[str, str | None] = field(default_factory=dict)
     """For each key in copied and uploads, its version at the commit. None if it was absent."""
+    verifies_uploads: bool = False
+    """For an existing store. With versioning, a deletion after an upload has begun hides its object."""
 
     def select_revocable_keys(self) -> set[str]:
         """Return the keys of the first step: new objects that can be recognized, and so deleted again."""
@@ -315,6 +317,10 @@ class _PlanRun:
             list(plan.removed), plan.large_keys if client.has_server_copies else plan.copied
         )
         await self._publish_keys(first_keys)
+        if plan.verifies_uploads:
+            uploaded_keys = first_keys.intersection(plan.uploads)
+            if hidden_keys := uploaded_keys.difference(await read_versions(client, uploaded_keys)):
+                raise _LostStagingError(min(hidden_keys))
         for keys in _group_by_rank(plan.invalidated, reverse=True):
             await run_concurrently(self._invalidate_key, keys, MAX_CONCURRENT_COPIES)
         if plan.invalidated:

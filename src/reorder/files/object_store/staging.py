@@ -354,6 +354,7 @@ class ObjectStagingArea:
             copied=copied,
             digests={key: digests[name] for key, name in staged_keys.items() if name in digests},
             uploads=uploads,
+            verifies_uploads=not self.is_empty,
             parents=[key for key in self._parent_keys if key in written],
             large_keys=[
                 key for key, size in sizes.items() if (size or 0) > publication.MAX_SERVER_COPY_BYTES
