@@ -8,6 +8,8 @@
 - **Fix:** A dtype that equals `rasterio_dtype` is inherited, for every writer. Both codecs have a tolerance, so their chunks are
   decoded and compared.
 - **Failed attempts:** None.
+- **Open:** A program that assigns the raster's own dtype to the encoding again is refused too, because the two strings are equal.
+  There was no time to try a subclass of `str` at the opening, which checkpoints and pickles would have to carry.
 - **Cost:** A resampled integer raster with fractions needs `dtype=` or `round()`.
 - **Test:** `test_fraction_is_refused_in_an_inherited_dtype`, `test_tolerance_of_the_packing_codecs_of_zarr_3_is_one_step`, and
   with zarr-python 3.5 `test_values_must_survive_the_packing_codecs_of_zarr_3`.

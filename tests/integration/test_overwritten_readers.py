@@ -82,3 +82,9 @@ def test_store_keeps_the_values_of_the_readers_of_its_target(tmp_path, monkeypat
     archive[region][::-1].store(zarr.open_array(tmp_path / "archive"), (region,))
     np.testing.assert_array_equal(zarr.open_array(tmp_path / "archive"), expected)
     np.testing.assert_array_equal(archive.compute(), VALUES)
+
+
+@pytest.mark.usefixtures("client")
+def test_store_writes_to_an_array_of_strings(tmp_path):
+    ro.store(ro.asarray(np.array(["a", "b"])), target := zarr.create_array(tmp_path, shape=2, dtype=str))
+    assert target[:].tolist() == ["a", "b"]

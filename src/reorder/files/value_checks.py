@@ -20,7 +20,8 @@ _CONVERTIBLE_KINDS = ("biufc", "OSUT", "m", "M", "V")
 def make_storage_error(name: Any, value: Any, description: str) -> ValueError:
     return ValueError(
         f"variable {name!r} has the value {value}, which cannot be stored with "
-        f"{description}; change the encoding, or write a new store after .drop_encoding()"
+        f"{description}; change the encoding (for to_raster, pass dtype=), or write a new store after "
+        ".drop_encoding()"
     )
 
 

@@ -31,8 +31,9 @@ from reorder.files.zarr_overlay import OverlayStore
 from reorder.files.zarr_source import ZarrSource
 from reorder.protocol.grid import Region
 
-MAX_ENUMERATED_FILE_COUNT = 1 << 20
-"""A sparse array can have far more absent chunks than a plan can hold."""
+MIN_ENUMERATED_KEY_COUNT = 16_384
+ENUMERATED_KEYS_PER_OBJECT = 4
+"""Their sum bounds a replacement's deletions, because a sparse store can have far more keys than objects."""
 
 
 class PartlyWrittenFiles:
@@ -100,15 +101,19 @@ def list_replaced_keys(store: OverlayStore, target: Store, listed_keys: Collecti
                     documents.setdefault(join_key(path, name), member)
 
     keys: set[str] = set()
+    layouts = {}
     with warnings.catch_warnings(action="ignore"):
         wait_for(run_concurrently(read_metadata, paths))
         for path, metadata in documents.items():
             keys.update(join_key(path, name) for name in metadata.to_buffer_dict(default_buffer_prototype()))
             if not isinstance(metadata, GroupMetadata) and all(metadata.shape):
-                layout = get_layout(zarr.Array(zarr.AsyncArray(metadata, StorePath(target, path))))
-                if prod(counts := count_cells(layout.shape, layout.file_shape)) <= MAX_ENUMERATED_FILE_COUNT:
-                    positions = product(*map(range, counts))
-                    keys.update(join_key(path, layout.key_format.format(*position)) for position in positions)
+                layouts[path] = get_layout(zarr.Array(zarr.AsyncArray(metadata, StorePath(target, path))))
+    counts = {path: count_cells(layout.shape, layout.file_shape) for path, layout in layouts.items()}
+    max_key_count = MIN_ENUMERATED_KEY_COUNT + ENUMERATED_KEYS_PER_OBJECT * len(listed_keys)
+    for path in sorted(counts, key=lambda path: prod(counts[path])):
+        if len(keys) + prod(counts[path]) <= max_key_count:
+            positions = product(*map(range, counts[path]))
+            keys.update(join_key(path, layouts[path].key_format.format(*position)) for position in positions)
     return keys
 
 

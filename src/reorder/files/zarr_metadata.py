@@ -182,7 +182,7 @@ def get_layout(array: zarr.Array[Any]) -> ZarrLayout:
     placeholders: Any = ("{}",) * array.ndim
     return ZarrLayout(
         shape=array.shape,
-        dtype=array.dtype.newbyteorder("="),
+        dtype=array.dtype if array.dtype.hasobject else array.dtype.newbyteorder("="),
         fill_value=metadata.dtype.default_scalar() if array.fill_value is None else array.fill_value,
         file_shape=file_shape,
         chunk_shape=chunk_shape,

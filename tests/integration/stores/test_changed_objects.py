@@ -161,6 +161,37 @@ def test_overwrite_removes_a_variable_that_the_listing_omits(
     assert not read_objects(f"{url}/u", options)
 
 
+@pytest.mark.filterwarnings("ignore::zarr.errors.UnstableSpecificationWarning")
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_store_with_strings_is_overwritten(url, options, zarr_format):
+    for name in ("Oslo", "Lima"):
+        dataset = xr.Dataset({"station": ("x", np.array([name], object))})
+        dataset.to_zarr(url, mode="w", zarr_format=zarr_format, storage_options=options)
+    assert zarr.open_array(url, path="station", storage_options=options)[:].tolist() == ["Lima"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the array has too many absent keys")
+def test_overwrite_removes_an_unlisted_chunk_of_a_sparse_array(url, options, monkeypatch):
+    zarr.create_array(url, shape=(20_000,), chunks=(1,), dtype=float, storage_options=options)[1] = 7
+    omit_from_listings(monkeypatch, "c/1")
+    ro.to_zarr(ro.asarray([1.0, np.nan], chunks=1), url, overwrite=True, storage_options=options)
+    assert not read_objects(f"{url}/c/1", options)
+
+
+def test_deletions_of_an_overwritten_template_are_bounded_over_all_arrays(url, options, monkeypatch):
+    async def record_deletions(client, versions):
+        deleted_keys.extend(versions)
+        await delete_versions(client, {key: version for key, version in versions.items() if version})
+
+    group, deleted_keys = zarr.create_group(url, storage_options=options), []
+    for name in "abc":
+        group.create_array(name, shape=(10_000,), chunks=(1,), dtype=float)
+    delete_versions = S3Client.delete_versions
+    monkeypatch.setattr(S3Client, "delete_versions", record_deletions)
+    xr.Dataset({"t": ("x", [1.0])}).to_zarr(url, mode="w", storage_options=options)
+    assert 10_000 < len(deleted_keys) < 20_000
+
+
 @pytest.mark.parametrize(
     "is_first",
     [
