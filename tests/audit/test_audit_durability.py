@@ -232,20 +232,17 @@ def test_value_of_files_alone_that_replaces_a_durable_array_is_stored(cluster, t
         np.testing.assert_array_equal(state, update(np.full(1000, 5.0)))
 
 
-def test_replacement_of_the_same_shape_that_cannot_be_stored_keeps_the_snapshot(cluster, tmp_path):
-    with ro.connect(cluster) as client:
-        state = ro.asarray(np.arange(1000.0))
+def test_replacement_of_the_same_shape_that_does_not_fit_keeps_the_snapshot(tmp_path):
+    options = {"executors_per_node": 1, "disk_limit": "12MiB", "data_directory": tmp_path / "data"}
+    with ro.LocalCluster(2, "256MiB", **options) as cluster, ro.connect(cluster) as client:
+        state = ro.asarray(np.arange(1 << 20))
         client.sync(durable=True)
-        zarr.create_array(tmp_path / "day", data=np.ones(state.shape))
-        opened = ro.from_zarr(tmp_path / "day")
-        shutil.rmtree(tmp_path / "day")
-        state = opened * 2
-        with pytest.raises(ro.ClusterMemoryError, match="previous durable snapshot stays"):
+        zarr.create_array(tmp_path / "day", shape=state.shape, dtype=complex)
+        state = ro.from_zarr(tmp_path / "day") * 2
+        with pytest.raises(ro.ClusterMemoryError, match="previous durable snapshot"):
             client.sync()
-    cluster.restart()
-    with ro.connect(cluster) as client:
-        arrays = [array for label, array in client.recover_arrays().items() if "(snapshot)" in label]
-        np.testing.assert_array_equal(arrays, [np.arange(1000.0)])
+        superseded = client.session.inspect_core(lambda core: list(core.tables.snapshot.superseded.values()))
+        assert [value.expression.dtype for value in superseded] == [np.dtype(int)]
 
 
 @pytest.mark.parametrize("is_other_dropped", [False, True])

@@ -7,7 +7,6 @@ from reorder.driver.core.dispatch import ENCODING_ERRORS, Dispatcher
 from reorder.driver.core.durability import (
     Replacements,
     SnapshotChange,
-    has_scratch_value,
     make_reference_error,
     make_snapshot_error,
 )
@@ -112,20 +111,17 @@ class Committer:
         change = snapshot.plan_retention(tables.committed, cut.values)
         attempt = self._attempt = _Attempt(cut, change, self.backlog, urgency, now)
         attempt.durability_request, self.backlog = durability_request, Backlog(now)
-        replacements = Replacements({}, {})
+        replacements = Replacements({}, {}, {})
         if change.is_behind:
-            replacements = snapshot.find_replacements(tables.retired)
+            replacements = snapshot.find_replacements(tables.retired, dispatcher.view, tables.stored_bytes)
             snapshot.has_replacements = any(replacements)
         if snapshot.is_blocked(cut.values):
             self._record_snapshot_error(attempt, True, "an array that was not durable has been lost")
-        elif has_scratch_value(replacements.required):
-            attempt.snapshot_error = make_reference_error(replacements.required.values())
+        elif replacements.blocking:
+            attempt.snapshot_error = make_reference_error(replacements.blocking.values())
         elif durability_request is not None or change.is_behind:
             is_complete = durability_request is not None and durability_request.level == SyncLevel.DURABLE
             change = snapshot.plan_advance(tables.retired, cut.values, is_complete)
-            if replacements.required:
-                change = snapshot.withhold_replacements(change, attempt.change, replacements.required)
-                attempt.snapshot_error = make_reference_error(replacements.required.values())
             if dispatcher.can_replicate or not change.versions:
                 attempt.change = change
         self._replicate(attempt, dispatcher)

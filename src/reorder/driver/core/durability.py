@@ -10,6 +10,7 @@ from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from reorder.driver.core.descriptions import PAYLOAD_KEY_PREFIX
+from reorder.driver.core.limits import USABLE_STORAGE_FRACTION
 from reorder.driver.launch import PART_SEPARATOR, PUBLISHED_PREFIX, Value
 from reorder.errors import ClusterError, ClusterMemoryError, DataLostError
 from reorder.primitives.expressions import (
@@ -20,7 +21,7 @@ from reorder.primitives.expressions import (
     iterate_leaves,
 )
 from reorder.primitives.scratch_arrays import reads_scratch
-from reorder.protocol.cluster import Catalog
+from reorder.protocol.cluster import Catalog, View
 from reorder.protocol.version import Version
 
 SNAPSHOT_PREFIX = "snapshot/"
@@ -59,13 +60,22 @@ def _is_file_result(value: Value) -> bool:
     )
 
 
+def count_free_disk_bytes(view: View, stored_bytes: int) -> int:
+    """Return the size of a further array that the disks can take beside all stored ones."""
+    return (
+        int(USABLE_STORAGE_FRACTION * view.compute_capacity(lambda member: member.disk_bytes)) - stored_bytes
+    )
+
+
 class Replacements(NamedTuple):
     """By key, the values that need a file, and may have replaced a durable array that needed none."""
 
-    required: dict[str, Value]
-    """Until these are stored, the snapshot omits them, and keeps the old arrays of their shapes."""
-    optional: dict[str, Value]
-    """These are stored if there is space."""
+    blocking: dict[str, Value]
+    """They cannot be stored, so the snapshot does not advance."""
+    likely: dict[str, Value]
+    """They are stored if they fit."""
+    possible: dict[str, Value]
+    """They are stored if they are small."""
 
 
 class Snapshot:
@@ -92,7 +102,7 @@ class Snapshot:
         """On the disk of every holder of this epoch."""
         self._synced_shapes: dict[str, tuple[int, ...]] = {}
         """Of the arrays that were durable at the last sync, and needed no file."""
-        self.stored_shapes: set[tuple[int, ...]] = set()
+        self._stored_shapes: set[tuple[int, ...]] = set()
         """Of those that were no constants and no results too large to store."""
         self.record_sync(
             {key.removeprefix(SNAPSHOT_PREFIX): values[key] for key in (*self.keys, *self.superseded)}
@@ -106,18 +116,18 @@ class Snapshot:
         self._synced_shapes = {
             key: item.expression.shape for key, item in values.items() if not _reads_file(item)
         }
-        self.stored_shapes = {
+        self._stored_shapes = {
             shape
             for key, shape in self._synced_shapes.items()
             if 2 * sum(version.nbytes for version in values[key].versions)
             >= get_nbytes(values[key].expression)
         }
 
-    def find_replacements(self, table: Mapping[str, Value]) -> Replacements:
+    def find_replacements(self, table: Mapping[str, Value], view: View, stored_bytes: int) -> Replacements:
         """The driver sees no variable names, so any value of a file may replace a synced array of table.
 
-        A result is required if it is in scratch, where it has no operands, or if more such arrays of its
-        shape are gone than table has new ones that need no file.
+        That is likely for a result of a stored array, and if more such arrays of its shape are gone than
+        table has new ones that need no file. A result in scratch has lost its operands, so it always blocks.
         """
         values = {
             key: value
@@ -126,7 +136,7 @@ class Snapshot:
             and self._covers(key)
             and _reads_file(value)
         }
-        replacements = Replacements({}, {})
+        replacements = Replacements({}, {}, {})
         if not values or not (lost_keys := self._synced_shapes.keys() - (table.keys() - values.keys())):
             return replacements
         lost_counts = Counter(self._synced_shapes[key] for key in lost_keys)
@@ -135,14 +145,20 @@ class Snapshot:
             for key, value in table.items()
             if key not in self._synced_shapes and not _reads_file(value)
         )
+        free_bytes = count_free_disk_bytes(view, stored_bytes)
         for key, value in values.items():
-            shape = value.expression.shape
-            if _is_file_result(value):
-                is_unmatched = key in lost_keys or lost_counts[shape] > new_counts[shape]
-                is_required = is_unmatched or reads_scratch(value.expression)
-                (replacements.required if is_required else replacements.optional)[key] = value
-            elif lost_counts[shape] > new_counts[shape]:
-                replacements.optional[key] = value
+            expression = value.expression
+            is_unmatched = key in lost_keys or lost_counts[expression.shape] > new_counts[expression.shape]
+            is_update = is_unmatched and expression.shape in self._stored_shapes
+            if not _is_file_result(value):
+                if is_unmatched:
+                    replacements.possible[key] = value
+            elif reads_scratch(expression) or (is_update and get_nbytes(expression) > free_bytes):
+                replacements.blocking[key] = value
+            else:
+                (replacements.likely if is_unmatched or value.versions else replacements.possible)[key] = (
+                    value
+                )
         return replacements
 
     def forget_holders(self) -> None:
@@ -206,21 +222,6 @@ class Snapshot:
         )
         return SnapshotChange(False, list(versions), values, dict.fromkeys(self.superseded))
 
-    def withhold_replacements(
-        self, change: SnapshotChange, retention: SnapshotChange, required: Mapping[str, Value]
-    ) -> SnapshotChange:
-        """Return change without required, and with the synced arrays that those may replace."""
-        shapes = {value.expression.shape for value in required.values()}
-        kept = {
-            key: value
-            for key, value in (retention.superseded | self.superseded).items()
-            if self._synced_shapes.get(key.removeprefix(SNAPSHOT_PREFIX)) in shapes
-        }
-        values = {key: value for key, value in change.durable_values.items() if key not in required}
-        superseded = {key: None for key in self.superseded if key not in kept}
-        new_values = {key: value for key, value in kept.items() if key not in self.superseded}
-        return SnapshotChange(True, change.versions, values, superseded | new_values)
-
     def plan_retention(self, committed: Mapping[str, Value], changed_keys: Collection[str]) -> SnapshotChange:
         """Return the change of a cut that commits in memory only."""
         keys = [key for key in changed_keys if key in self.keys]
@@ -239,21 +240,15 @@ class Snapshot:
         self._confirmed_versions.update(change.versions)
 
 
-def has_scratch_value(values: Mapping[str, Value]) -> bool:
-    """Such a result can replace an array of any shape, so the whole snapshot stays."""
-    return any(reads_scratch(value.expression) for value in values.values())
-
-
 def make_reference_error(values: Iterable[Value]) -> ClusterError:
-    """Return the error for the values of Replacements.required."""
+    """Return the error for the values of Replacements.blocking."""
     labels = ", ".join(
         sorted({f"{get_nbytes(item.expression):,} bytes from {item.origin.label}" for item in values})
     )
     return ClusterMemoryError(
         "a durable array was dropped or overwritten, and these results need their files and could not be "
-        f"stored: {labels}. The previous durable snapshot stays for them, and client.recover_arrays() "
-        "returns its values. Drop the results, or call client.sync(allow_references=True) and keep their "
-        "files"
+        f"stored: {labels}. The previous durable snapshot stays, and client.recover_arrays() returns "
+        "its values. Drop the results, or call client.sync(allow_references=True) and keep their files"
     )
 
 

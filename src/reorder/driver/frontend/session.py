@@ -14,8 +14,7 @@ from numpy.typing import NDArray
 from reorder.driver.backend import Backend
 from reorder.driver.call_site import CallerState
 from reorder.driver.channel import ALL_LAUNCHES, WAIT_SLICE_SECONDS
-from reorder.driver.core.durability import SNAPSHOT_PREFIX, Replacements
-from reorder.driver.core.limits import USABLE_STORAGE_FRACTION
+from reorder.driver.core.durability import SNAPSHOT_PREFIX, Replacements, count_free_disk_bytes
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.core.reads import BypassingRead, ReadRequest, count_transferred_bytes
 from reorder.driver.core.requests import BlockRequest, SyncLevel, SyncRequest
@@ -50,7 +49,6 @@ from reorder.primitives.expressions import (
     is_derived,
 )
 from reorder.primitives.recomputation import RECOMPUTED_PREFIX
-from reorder.primitives.scratch_arrays import reads_scratch
 from reorder.protocol.grid import Grid, Region, make_full_region, make_regular_chunks
 
 Result = TypeVar("Result")
@@ -193,43 +191,42 @@ class Session(FrontEnd):
             self._advance_snapshot(SyncLevel.SNAPSHOT, raises)
 
     def _find_replacements(self) -> Replacements:
-        if not self.channel.snapshot.has_replacements:
-            return Replacements({}, {})
-        return self.inspect_core(lambda core: core.tables.snapshot.find_replacements(core.tables.retired))
+        def find_in_core(core: DriverCore) -> Replacements:
+            tables = core.tables
+            return tables.snapshot.find_replacements(
+                tables.retired, core.window.dispatcher.view, tables.stored_bytes
+            )
+
+        return (
+            self.inspect_core(find_in_core)
+            if self.channel.snapshot.has_replacements
+            else Replacements({}, {}, {})
+        )
 
     def get_free_durable_bytes(self) -> int:
         """Like get_free_bytes, for an array that must also fit on the disks."""
         if not (view := self.channel.view):
             return self.get_free_bytes()
-        disk_bytes = USABLE_STORAGE_FRACTION * view.compute_capacity(lambda member: member.disk_bytes)
-        return min(self.get_free_bytes(), int(disk_bytes) - self.channel.stored_bytes)
+        return min(self.get_free_bytes(), count_free_disk_bytes(view, self.channel.stored_bytes))
 
     def _store_replacements(self, replacements: Replacements) -> None:
         """One that is too large or unreadable stays an expression. At exit, it has no register."""
         registers = {register.key: register for register in self.get_registers()}
         snapshot, unheld_keys = self.channel.snapshot, self.faults.get_unheld_keys()
-        for key, value in (replacements.required | replacements.optional).items():
+        for key, value in (replacements.blocking | replacements.likely | replacements.possible).items():
             is_exempt = key in unheld_keys
-            if not is_exempt and (key in replacements.required or self._is_worth_storing(value)):
+            if not is_exempt and (key not in replacements.possible or self._is_small(value)):
                 try:
                     self._store_array(registers.get(key) or Register(self, key, value))
-                except ClusterMemoryError as error:
-                    self.waiter.delivery.untrack_error(error)
-                    is_update = value.expression.shape in snapshot.stored_shapes
-                    is_exempt = not (is_update or reads_scratch(value.expression))
-                except (SourceChangedError, CorruptSourceError, OSError) as error:
-                    self.waiter.delivery.untrack_error(error)
-                    # Only the operands of an unreadable value can be saved, and it keeps them.
-                    is_exempt = key not in replacements.required or bool(value.versions)
+                except (ClusterMemoryError, SourceChangedError, CorruptSourceError, OSError) as error:
+                    self.waiter.delivery.untrack_error(error)  # The caller has committed all else.
+                    is_exempt = key in replacements.possible
             if is_exempt:
                 snapshot.allowed_references = {**snapshot.allowed_references, key: value.expression}
 
-    def _is_worth_storing(self, value: Value) -> bool:
-        """A result of a stored array releases its operands. Any other value only takes further storage."""
-        nbytes, free_bytes = get_nbytes(value.expression), self.get_free_durable_bytes()
-        if value.versions:
-            return nbytes <= free_bytes
-        return WORKING_SET_FACTOR * nbytes <= free_bytes and not value.expression.dtype.hasobject
+    def _is_small(self, value: Value) -> bool:
+        nbytes = WORKING_SET_FACTOR * get_nbytes(value.expression)
+        return nbytes <= self.get_free_durable_bytes() and not value.expression.dtype.hasobject
 
     @contextmanager
     def suppress_shortage(self) -> Iterator[None]:
@@ -434,7 +431,7 @@ class Session(FrontEnd):
         ):
             self.enter_sync_point(operation)
             is_lost = self._advance_snapshot(SyncLevel.SNAPSHOT, raises=False)
-            if snapshot.superseded and self._find_replacements().required:
+            if snapshot.superseded and self._find_replacements().blocking:
                 snapshot.is_pinned = True
         return is_lost or snapshot.is_pinned
 
