@@ -33,7 +33,7 @@ A setup's wrapper was applied twice, and a function that it had registered kept 
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |
-| What has a setup assigned? | The client copies the namespaces of installed modules and classes around the call, and keeps the user's code among the differences. That is not sent again | Sending it each time: a wrapper that holds a connection would refuse every launch |
+| What has a setup assigned? | The client copies the namespaces of installed modules and classes around the call, and keeps the user's code among the differences. A launch that reaches it sends the client's copy if that has a pickle, and otherwise tasks use the executor's | Always sending it: a wrapper that holds a connection refuses every launch. Never sending it, which was built first: the executors' copies drew the same random numbers, kept the changes of tasks, and missed changes to objects that the setup had created |
 | What does the name of a replaced function mean in a pickle? | The original, which the executor saves before the setup runs, or right after the setup has imported its module | Only omitting the setup's wrapper: a second wrapper, a restored function and `from pandas import read_csv` still reached the executor's wrapper by name |
 | A variable of registered code changes | Each launch sends the variables that differ from the state after the setup, and its tasks assign them | Raising: most setups read their globals only once, so ordinary programs would fail. Registering again: the executors would run the setup with other values than the client did |
 

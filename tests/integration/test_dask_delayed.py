@@ -2,6 +2,7 @@
 
 import os
 import random
+from threading import Lock
 
 import dask
 import dask.array
@@ -145,3 +146,18 @@ def test_call_may_load_a_variable_and_overwrite_its_store(scheduler_client, tmp_
     xr.Dataset({"rain": ("x", np.zeros(3))}).to_zarr(tmp_path, consolidated=False)
     delayed(overwrite_store)(delayed(xr.open_dataarray)(tmp_path, **options).compute()).compute()
     assert xr.load_dataarray(tmp_path, **options).values.tolist() == [1, 1, 1]
+
+
+def test_named_scheduler_works_on_copies(scheduler_client):
+    values = np.zeros(2)
+    assert delayed(lambda values, lock: values.fill(7) or lock.locked())(values, Lock()).compute() is False
+    assert values.tolist() == [0, 0]
+
+
+def test_named_scheduler_refuses_what_map_refuses(scheduler_client):
+    with pytest.raises(TypeError, match=r"reorder\.Array cannot be pickled"):
+        delayed(len)(ro.arange(3)).compute()
+    with pytest.raises(ro.ClusterError, match="no client is connected"):
+        delayed(lambda: ro.arange(3))().compute()
+    with pytest.raises(TypeError, match="generator"):
+        delayed(lambda: (item for item in "a"))().compute()

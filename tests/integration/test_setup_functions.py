@@ -302,6 +302,39 @@ def test_replacement_of_a_setup_may_hold_a_handle(client, monkeypatch):
     assert ro.map(lambda values: statistics.fmean(values), [[1]]) == [7]
 
 
+ASSIGNING_PROGRAM = """
+import functools, statistics, numpy as np
+GENERATOR, OPTIONS, OFFSET = np.random.default_rng(0), {"factor": 1}, 0
+get_offset = functools.cache(lambda: OFFSET)
+class Converter:
+    scale = 1
+    def __call__(self, factor):
+        OPTIONS["factor"] *= factor
+        return OPTIONS["factor"] * self.scale + get_offset(), GENERATOR.random()
+def assign_converter():
+    statistics.fmean = Converter()
+def convert_value(factor):
+    return statistics.fmean(factor)
+"""
+
+
+def test_code_that_a_setup_assigns_starts_each_task_from_the_state_of_the_client(
+    client, define_program, monkeypatch
+):
+    monkeypatch.setattr(statistics, "fmean", statistics.fmean)
+    module = define_program(ASSIGNING_PROGRAM, "script")
+    client.register_setup(module.assign_converter)
+    assert len({draw for _, draw in ro.map(module.convert_value, [10] * 16)}) == 16
+    statistics.fmean.scale, module.OFFSET = 2, 5
+    assert [value for value, _ in ro.map(module.convert_value, [1] * 8)] == [7] * 8
+
+
+def test_setup_overrides_a_direct_change(client, monkeypatch):
+    monkeypatch.setitem(np.typecodes, "Float", "d")
+    client.register_setup(lambda: np.typecodes.update(Float="f"))
+    assert ro.map(lambda name: getattr(np, name)["Float"], ["typecodes"] * 8) == ["f"] * 8
+
+
 CONVERTER_PROGRAM = """
 import contextlib, sqlite3, types
 SCALE, OFFSETS, OPTIONS = 1, [0], types.SimpleNamespace(sign=1)

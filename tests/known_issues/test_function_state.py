@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -21,6 +22,7 @@ from tests.integration.test_installed_packages import install_module as install_
 from tests.integration.test_installed_packages import root as root
 from tests.integration.test_map_iterators import expect_refusal
 from tests.integration.test_object_graph import define_program as define_program
+from tests.integration.test_setup_functions import CONVERTER_PROGRAM
 from tests.integration.test_unnamed_state import COMPUTED_IMPORT_PROGRAM
 from tests.integration.test_user_modules import write_module as write_module
 
@@ -245,3 +247,12 @@ def test_a_formatter_that_is_set_once_has_the_closure_variables_of_its_item(clie
         expect_refusal("digit_count"),
     ):
         ro.map(lambda value: pd.Series([value]).to_string(index=False), generate_values())
+
+
+@MARK_OPEN
+def test_a_function_that_a_setup_registers_leaves_no_change(client, define_program):
+    source = CONVERTER_PROGRAM + "def adjust(value):\n    OFFSETS[0] += 1\n    return value"
+    module = define_program(source, "script")
+    client.register_setup(partial(module.function, None))
+    # Each task starts from 0, and there are more launches than executors.
+    assert [ro.map(module.read_value, [0])[0] for _ in range(12)] == [1] * 12

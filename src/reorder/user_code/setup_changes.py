@@ -33,8 +33,9 @@ def compute_small_digest(value: object) -> str | None:
 def _is_sendable(value: object) -> bool:
     """A task has the sources only of its own function's modules."""
     with suppress(Exception):
-        is_small = measure_pickle(value, setup_handles, MAX_MODULE_STATE_BYTES) <= MAX_MODULE_STATE_BYTES
-        return is_small and not pickle_with_modules(value)[1].sources
+        if measure_pickle(value, setup_handles, MAX_MODULE_STATE_BYTES) <= MAX_MODULE_STATE_BYTES:
+            data, manifest = pickle_with_modules(value)
+            return len(data) <= MAX_MODULE_STATE_BYTES and not manifest.sources
     return False
 
 
@@ -73,13 +74,13 @@ def merge_replacements(setups: Setups) -> list[Patch]:
 
 
 def list_later_changes(patches: list[Patch], setups: Setups) -> list[tuple[Any, Any, Any]]:
-    """Return patches without what setups have assigned, and with all later changes to their state."""
+    """Return patches and all later changes to the state of setups. An executor's copy replaces a handle."""
     changes: list[tuple[Any, Any, Any]] = list(patches)
     for path, name, value in merge_replacements(setups):
-        owner = resolve_path(path)
-        changes = [item for item in changes if item[1] != name or resolve_path(item[0]) is not owner]
-        if (current := resolve_path((*path, name))) is not value:
-            changes.append((path, name, current))
+        owner, current = resolve_path(path), resolve_path((*path, name))
+        others = [item for item in changes if item[1] != name or resolve_path(item[0]) is not owner]
+        is_sent = current is not value or (len(others) < len(changes) and _is_sendable(value))
+        changes = [*others, (path, name, current)] if is_sent else others
     records = filter(None, map(setup_records.get, setups))
     return changes + [change for record in records for change in record.list_variable_changes()]
 
