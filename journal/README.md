@@ -22,6 +22,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Cached results after the loss of a node](decisions/cache-repair.md)
 - [One cached copy of a rechunk, and results that replace their inputs](decisions/cached-rechunks.md)
 - [Cache entries, handles and computed imports](decisions/caches-and-handles.md)
+- [Who owes a published value its checkpoint](decisions/checkpoint-obligations.md)
 - [Checkpoints: pages in objects, and generations](decisions/checkpoints.md)
 - [The opening time of an array on a file server](decisions/clock-of-a-file-server.md)
 - [Items, results and sets: a closed list](decisions/closed-list-items.md)
@@ -30,6 +31,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [A fork of the driver that has no observable effect](decisions/confined-fork.md)
 - [What `reorder down` knows about the nodes](decisions/confirmed-stop.md)
 - [Replicating the record](decisions/consensus.md)
+- [A controller of batch jobs that may crash](decisions/controller-restart.md)
 - [Cuts that cost more than they protect](decisions/cut-cost.md)
 - [The dashboard is a thread of the client that works on request](decisions/dashboard.md)
 - [Libraries that were written for Dask](decisions/dask-libraries.md)
@@ -40,6 +42,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Format 2 of array descriptions](decisions/description-format-2.md)
 - [The durable state is one whole commit](decisions/durable-snapshot.md)
 - [Stopping the effects of an evicted node](decisions/effect-leases.md)
+- [Uploads that expire during a publication](decisions/expiring-uploads.md)
 - [Failure domains, and few partners per host](decisions/failure-domains.md)
 - [A black-box fault harness](decisions/fault-harness.md)
 - [Which region a fault names, and which arrays it keeps](decisions/fault-regions.md)
@@ -49,6 +52,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [What a function depends on](decisions/function-identity.md)
 - [The SVD of a 1:4 matrix uses Gram matrices in rounds](decisions/gram-svd.md)
 - [The identity of a restored history](decisions/history-id.md)
+- [A source on HTTP is compared with its opening again](decisions/http-validators.md)
 - [Ctrl-C at any point](decisions/interrupt-safety.md)
 - [Sorts, products and selections that do not fit](decisions/large-sorts-and-products.md)
 - [Fusing consecutive launches of a user's function](decisions/launch-fusion.md)
@@ -117,6 +121,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Audit of release 0.5](measurements/audit-of-release-0.5.md)
 - [Auditing the restricted replay, data connections and results that do not fit](measurements/audit-of-restricted-replay.md)
 - [The baseline](measurements/baseline.md)
+- [What storing a function's result costs the main job](measurements/cost-of-stored-results.md)
 - [The executor's cost per task and per tile](measurements/executor-costs.md)
 - [Figures of earlier releases](measurements/figures-of-earlier-releases.md)
 - [The counts of full size](measurements/full-size-counts.md)
@@ -138,6 +143,10 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Review of the batch clusters](measurements/review-of-batch-clusters.md)
 - [Review of cached rechunks](measurements/review-of-cached-rechunks.md)
 - [Review of the fault tests that changed after release 0.4](measurements/review-of-changed-fault-tests.md)
+- [Review of the tests changed with the fixes of automatic checkpoints and batch clusters](measurements/review-of-changed-tests-of-checkpoints.md)
+- [Review of the changed tests: copies, stored results and intermittent kills](measurements/review-of-changed-tests-of-copies.md)
+- [Review of the changed tests of file writers and readers](measurements/review-of-changed-tests-of-files.md)
+- [Review of the changed tests: users' functions and publishing](measurements/review-of-changed-tests-of-functions.md)
 - [Review of changed tests](measurements/review-of-changed-tests.md)
 - [Review of checkpoints, and of the durable snapshot beside files](measurements/review-of-checkpoints.md)
 - [Review of the dashboard, `return_exceptions` and moved tasks](measurements/review-of-dashboard-and-moved-tasks.md)

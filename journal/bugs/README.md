@@ -4,6 +4,8 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 
 - [An abandoned drain removed the only copies](abandoned-drain-removes-blocks.md)
 - [An aborted `find_failures` reports a rollback of committed launches](aborted-failure-search-resets-launch-count.md)
+- [Writes to parts of different absent chunks conflicted](absent-chunks-conflict.md)
+- [What a process could not see, it created again](absent-directory-is-created-again.md)
 - [Publishing a durable name with more parts lost both values](added-part-of-durable-name.md)
 - [An error advised removing the only key of a stored cluster](advice-to-remove-connection-file.md)
 - [A failed or discarded write changed aliasing](aliasing-after-failed-write.md)
@@ -18,13 +20,18 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [The audit ignored a rollback into its own snapshot](audit-ignores-rollback-into-snapshot.md)
 - [A failed launch killed the background process of an earlier one](background-process-killed.md)
 - [A backup without hard links exceeded `disk_limit` after its restore](backup-without-hard-links.md)
+- [Dead or undersized jobs were not replaced, and a working launch was cancelled](batch-jobs-not-replaced.md)
 - [`groupby_bins` of large `float32` labels had other edges beside bottleneck](bin-edges-with-bottleneck.md)
 - [A crash changed the bits of a built-in ufunc](bits-depend-on-locality.md)
 - [Boolean sums added raw bytes](boolean-sum-of-raw-bytes.md)
 - [A broadcast NumPy array was uploaded in full](broadcast-upload.md)
+- [A buffer read a temporary array in scratch before it was written](buffer-reads-scratch-too-early.md)
 - [A full file system killed executors with SIGBUS](bus-error-on-full-file-system.md)
+- [A strided big-endian array became little-endian in tasks](byte-order-in-pickles.md)
 - [An unchanged archive behind a cache raised `SourceChangedError`](cached-archive-false-change.md)
 - [A returned closure cannot take a cached helper with it (open)](cached-helper-of-returned-closure.md)
+- [A cached NetCDF URL was stale, and a cached mapper could not be opened](cached-netcdf-url-was-stale.md)
+- [A function's result that fits was only cached](cached-result-counts-as-committed.md)
 - [Reading `simplecache::s3://` raised an event-loop error](cached-url-event-loop.md)
 - [An engine that caches its open file in globals read another file](caches-of-user-engines.md)
 - [`np.vectorize` could not be launched after a call in the client](called-vectorize.md)
@@ -33,11 +40,15 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Writes to a captured memmap or text file were lost](captured-writable-files.md)
 - [A function that uses ecCodes was refused after the client had called it](cffi-type-cache.md)
 - [Two chained functions restarted executors without end](chain-restarts-executors.md)
+- [The loss of one array replaced intact names by their checkpoint](checkpoint-replaced-intact-names.md)
+- [The latest checkpoint was superseded by older values, or pruned](checkpoint-superseded-or-pruned.md)
+- [A replaced file could lose its NFSv4 access control list](chmod-rewrites-nfs4-acl.md)
 - [chunk() aliased variables of Python objects](chunk-of-python-objects.md)
 - [Rebuilding a class ran its creation hooks again](class-creation-hooks.md)
 - [Instances were rebuilt before their class had methods](class-load-order.md)
 - [The second use of pint's default registry raised `RecursionError`](class-of-lazy-object.md)
 - [A client's clock that is ahead hid a change to a computed path (partly open)](clock-of-deferred-client.md)
+- [`close()` reported the loss of a value whose `publish` had raised](close-reports-unacknowledged-publish.md)
 - [`close()` fails for an upload that does not fit on disk (open)](close-saves-upload-on-full-disk.md)
 - [`LocalCluster.close()` only warned when the only copy was not saved](close-warns-about-only-copy.md)
 - [One node's crash stopped the cluster if stderr was unwritable](closed-terminal-stops-cluster.md)
@@ -49,9 +60,12 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Small matrix products lost floating-point errors](conditions-of-small-matrix-products.md)
 - [A Zarr codec of the user decoded with other globals](constants-of-user-codecs.md)
 - [A captured `scipy.stats.Normal` became the standard normal](constructor-selects-another-class.md)
+- [A task's `StopIteration` or frozen exception arrived with another type](context-manager-replaces-error.md)
+- [The controller decided from counts and clocks where the copies are](controller-cancels-only-copies.md)
 - [Instances of converting subclasses were converted twice](converting-subclasses.md)
 - [A coordinator that had missed a restore erased the later commits](coordinator-missed-restore.md)
 - [A coordinator on a restored copy overwrote the original logs](coordinator-missed-undone-restore.md)
+- [Both copies of a shard were on one host or in one failure domain](copies-in-one-domain.md)
 - [A copy of a lost array blocked all commits](copy-of-lost-array.md)
 - [Lazy arithmetic stalled after assignments to bands of a large file](coverage-test-stalls-driver.md)
 - [A chunk was read although an assignment had covered it](covered-chunk-is-read.md)
@@ -71,15 +85,21 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [`compute=False` replaced a file that its own task opens by a computed path](deferred-write-computed-path.md)
 - [A deferred write ignored a changed fill value or changed labels](deferred-write-ignores-fill-value.md)
 - [`compute=False` replaced the source of its own Dask data](deferred-write-replaces-dask-source.md)
+- [`dask.delayed` lost writes and changed values on the nodes](delayed-default-scheduler.md)
 - [A delayed drop of a saved array left its successor unsaved](delayed-drop-of-saved-array.md)
+- [A delete marker could hide a chunk of an update](delete-marker-hides-upload.md)
 - [Leases of a deposed leader outlived the fence](deposed-leader-grants-leases.md)
 - [A subprocess in its own session outlived its task](detached-subprocess.md)
 - [Details of exceptions, output and fault queries](details-of-faults.md)
 - [A store that compresses chunks on demand raised `SourceChangedError`](digest-of-gzip-header.md)
 - [A store whose bytes differ at each read raised `SourceChangedError`](digest-of-unstable-bytes.md)
+- [A directory bucket refused every new store](directory-bucket-lists-own-uploads.md)
+- [An append in a directory raised although it was applied](directory-update-raises-after-commit.md)
 - [A discarded += makes a Dataset unreadable](discarded-addition-to-dataset.md)
 - [A rollback of `ds += other` discarded the dataset](discarded-in-place-dataset-arithmetic.md)
+- [A notebook's function could not call `display`](display-in-tasks.md)
 - [A write through x[k] was lost for a distributed k](distributed-scalar-index.md)
+- [`x / masked` gave infinity where NumPy masks the result](division-by-unmasked-zero.md)
 - [A NaN made a contraction copy all of its sliding windows](dot-with-nan-copies-windows.md)
 - [`reorder down` deleted the copies on temporary nodes before the others were saved](down-deletes-temporary-copies.md)
 - [`reorder down` reported a failed save for an unrelated directory](down-reports-unrelated-directory.md)
@@ -88,6 +108,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A drain succeeded without a handover](drain-without-handover.md)
 - [A drained node that was killed in its final save failed the cluster's close](drained-node-killed-in-its-save.md)
 - [Dropping a durable scalar failed a commit](drop-of-durable-scalar.md)
+- [A task's `logger.info` appeared nowhere](dropped-log-records.md)
 - [Masks were dropped on several routes](dropped-masks.md)
 - [A dropped variable in a reference cycle failed a durable sync](dropped-reference-fails-durable-sync.md)
 - [Another thread's error prevented the correction of a dtype](dtype-correction-after-error-of-other-thread.md)
@@ -95,6 +116,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [An expression over a file replaced a durable array](durable-successor-over-file.md)
 - [An update by rebinding ended an array's durability](durable-successors.md)
 - [A durable sync returned while an array had one disk copy](durable-sync-during-repair.md)
+- [An earlier version of a NetCDF object raised `SourceChangedError`](earlier-object-version-raised.md)
 - [An earlier verification of a segment was trusted](earlier-verification-trusted.md)
 - [A write's early commit included temporaries that were already dropped](early-commit-of-dropped-temporaries.md)
 - [One full or failed disk raised before its shards could move](early-disk-fault.md)
@@ -107,6 +129,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Segments with equal inode numbers became one block](equal-inode-numbers.md)
 - [A task's error in `close()` freed both values of a saved array](error-in-close-frees-successor.md)
 - [An error in `close()` freed the successor of an array in a reference cycle](error-in-close-keeps-cycle.md)
+- [An error page, or nothing, became the values of a NetCDF 3 file on HTTP](error-page-became-netcdf-values.md)
 - [Each caught error replaced the executors](error-replaces-all-executors.md)
 - [NumPy suppressed errors and interrupts](error-suppressed-by-numpy.md)
 - [A function with `@np.errstate` could not be launched](errstate-decorator.md)
@@ -122,6 +145,8 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [The exit kept only the base of a last view](exit-loses-last-view.md)
 - [The exit lost the updates of a saved array in a reference cycle (partly open)](exit-loses-update-of-array-in-cycle.md)
 - [Many small locals can fail the exit's commit (open)](exit-with-many-locals.md)
+- [A reader destroyed the old store of a plan whose uploads had expired](expired-upload-destroys-store.md)
+- [A variable behind an HDF5 external link took new values](external-link-was-not-checked.md)
 - [A node with a failed or stalled disk kept its shards](failed-disk-keeps-shards.md)
 - [A failed NetCDF write kept the disk full until the client ended](failed-netcdf-write-keeps-disk-space.md)
 - [A `publish` that raised had replaced the earlier array](failed-publish-replaces-name.md)
@@ -129,10 +154,12 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A failed request for a sidecar file unmasked a raster](failed-sidecar-request.md)
 - [A failed request at opening disabled the check of a URL's version](failed-version-request.md)
 - [A source whose transfers failed hid the copy of a former holder](failing-source-hides-former-holder.md)
+- [A running cluster lost its lease, and killed itself](false-takeover-kills-cluster.md)
 - [An error of two tiles named a third](fault-of-whole-block.md)
 - [The fault of a corrupt chunk covered an intact neighbor](fault-region-covers-intact-chunk.md)
 - [The fault of `rolling_exp` had a transposed region](fault-region-of-rolling-exp.md)
 - [Arrays of few blocks fill some nodes first (open)](few-blocks-unbalance-nodes.md)
+- [A result of a file replaced a durable array, and was not stored](file-result-replaces-durable-array.md)
 - [The files of one write were published one by one](files-are-published-one-by-one.md)
 - [find_failures listed good tiles after an overwrite](find-failures-after-overwrite.md)
 - [The first attribute of a package's function did not reach tasks](first-attribute-of-package-function.md)
@@ -158,16 +185,23 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A generated response counted as changed if the server's clock differed](generated-response-with-clock-skew.md)
 - [Fault regions were guessed](guessed-fault-regions.md)
 - [A failed assignment to a Dataset changed some variables](half-applied-dataset-assignment.md)
+- [Five faults of `deferred(wait=False)`](handles-of-blocks.md)
+- [A backup by hard links could not be restored](hard-link-backup-advances.md)
 - [A new hard link to an installed file counted as a change of the package](hard-link-replaces-executors.md)
 - [HDF5 lost write errors, or crashed after them](hdf5-loses-write-errors.md)
 - [A file with a filter of hdf5plugin counted as corrupt](hdf5plugin-filters.md)
 - [Heartbeats queued behind large cuts and views](heartbeats-behind-large-messages.md)
 - [Calls of `ro.map` saw the last value of a variable that the iterator changes](helper-of-generated-lambda.md)
 - [The helper of a returned closure lost its task's globals (partly open)](helper-of-returned-closure.md)
+- [Changes to pandas' holiday calendars were ignored or stayed in executors](holiday-calendars.md)
+- [An array on HTTP, or in a bucket without chunks, mixed two versions](http-array-mixed-two-versions.md)
 - [Over HTTP, only a later modification time counted as a change](http-versions.md)
+- [A dataset without chunks missed an update of its Icechunk session](icechunk-dataset-missed-own-update.md)
+- [A returned marker, `np.nan` or top-level function lost its identity](identity-of-returned-values.md)
 - [An item of `map` was a copy of the object that the function captures](identity-of-unstable-items.md)
 - [Some settings did not reach tasks](ignored-settings.md)
 - [Tasks executed the source of a module implicitly](implicit-source-execution.md)
+- [A repair by fault.indexers after resample(...).map(f) changed the wrong year](indexers-of-a-group.md)
 - [A write missed live arrays that read its target under another name](indirect-readers.md)
 - [Indirectly named sources of a VRT were not checked](indirect-vrt-source.md)
 - [Inherited encodings and string codecs changed values](inherited-encoding-changes-kind.md)
@@ -175,6 +209,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Floats with an integer scale_factor were saved undecodable, or read back as other values](integer-packing-of-floats.md)
 - [Integers with an integer scale_factor were saved undecodable or rounded](integer-packing.md)
 - [A linear ramp of a large integer array was off by one](integer-ramp-is-off-by-one.md)
+- [Tests that failed now and then](intermittent-tests.md)
 - [A class that interns its instances and has `__getnewargs__` failed in tasks](interning-class-with-getnewargs.md)
 - [Linear `interp` along `float32` coordinates returned `float64`](interp-along-float32-coordinates.md)
 - [Linear `interp` to `int16` targets returned `float32`](interp-to-small-integer-targets.md)
@@ -194,6 +229,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [An interrupted write failed in its replay](interrupted-write-is-replayed.md)
 - [A closure in a library option had the variables of the last item](item-option-closure.md)
 - [The options of a library that the iterator imported applied to earlier items](item-settings-miss-late-import.md)
+- [An iterator's changes to an attribute or a file reached no call](iterator-changes-attribute-or-file.md)
 - [The calls of `map` missed the settings that the iterator of their items changes (partly open)](iterator-settings.md)
 - [The calls of `map` missed changes by the iterator of their items (partly open)](iterator-variables.md)
 - [A join repeated finished fast tasks with effects](join-repeats-effects.md)
@@ -202,6 +238,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A kernel restart inside a with block freed all arrays](kernel-restart-inside-with-block.md)
 - [The state of a notebook's kernel counted as a change to packages](kernel-state-in-packages.md)
 - [A kill during the final save was not reported](kill-during-save-not-reported.md)
+- [One SIGKILL of the controller lost every array](killed-controller-loses-arrays.md)
 - [A drain that lacked space outlived its command](killed-drain-command.md)
 - [One host that kills its executors failed a correct launch](killed-executors-blame-the-task.md)
 - [A KML or KMZ overlay could not be saved](kml-cannot-be-saved.md)
@@ -262,17 +299,22 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [The recovery from old coordinator directories deleted recorded blocks](old-record-discards-moved-blocks.md)
 - [An older replacement node made an unstored result unreadable](older-processor-lowers-level.md)
 - [One costly block got a whole launch refused](one-costly-block-refused.md)
+- [One name or one failure of the store stopped all checkpoints](one-failure-stopped-all-checkpoints.md)
 - [The wait at the opening of a large remote array had no margin](opening-wait-without-margin.md)
 - [An unrelated array took the disk space of a durable update](optional-arrays-fill-the-disk.md)
 - [A captured set had another order in tasks](order-of-captured-sets.md)
 - [fault.arrays listed recovered arrays last](order-of-fault-arrays.md)
+- [Orderly ends lost published values](orderly-ends-lost-published-values.md)
 - [An orderly stop lost committed blocks silently](orderly-stop-loses-blocks.md)
 - [Functions that use click, Jinja, mpmath or Pygments raised](ordinary-package-objects.md)
 - [An outage of an HTTP server counted as a removed file](outage-counts-as-removal.md)
 - [An outage at opening makes an unwritten chunk unreadable (open)](outage-for-unwritten-chunk.md)
 - [Text of a rolled-back launch was shown without notice](output-before-rollback.md)
+- [An append of another program makes a partial last chunk unreadable (open)](outside-append-to-partial-chunk-raises.md)
 - [Overflow blocks had no checksum](overflow-without-checksum.md)
 - [The blocks of a pass did not fit on small nodes](oversized-blocks-of-passes.md)
+- [An overwrite kept the old chunks that a listing omitted](overwrite-keeps-unlisted-chunks.md)
+- [An overwrite destroyed live arrays whose source was wrapped](overwrite-lost-wrapped-sources.md)
 - [close() freed a successor that had been overwritten](overwritten-successor.md)
 - [Cached tables, weak dictionaries and deleted globals of packages were ignored](package-caches.md)
 - [The packing of a template rounded a saved result to zero](packing-of-template.md)
@@ -293,19 +335,26 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Shards returned to a node whose overflow file had failed](probe-ignores-overflow-file.md)
 - [A program's own fsspec file system could not be read](protocol-registered-twice.md)
 - [Published objects needed the classes of their metadata](published-metadata-after-upgrade.md)
+- [Publishing computed results filled the catalog, and rolled back earlier launches](published-numpy-variables.md)
+- [A `qmc` engine in an item of `ro.map` repeated its points](quasi-random-engine-in-item.md)
 - [The check of a written raster refused valid files](raster-check-refuses-valid-files.md)
 - [Tasks lacked the HTTP credentials of a raster](raster-credentials.md)
 - [The readers of a raster in a bucket ignored the program's settings (partly open)](raster-ignores-aws-settings.md)
+- [A chunked raster lacked the keys and the endpoint of its program](raster-lacked-program-keys.md)
 - [rio.to_raster dropped the band scales of integer counts](raster-loses-band-scales.md)
 - [A raster's missing cells were stored as a wrapped nodata value](raster-nodata-wraps.md)
 - [A raster whose opener is a cache raised](raster-opener-with-cache.md)
 - [A failed `to_raster` to a URL destroyed the old raster](raster-urls-written-in-place.md)
 - [Some raster writes were not staged, and none was checked](raster-writes-skip-staging.md)
+- [A passing read error deleted durable blocks](read-error-deletes-segment.md)
+- [A read-only client refused a few points, and reported a loss too early](read-only-points-and-timeouts.md)
 - [A result could not be read on a nearly full cluster](read-tile-exceeds-storage.md)
 - [A package that a file's reader imported had the wrong environment variables](reader-imports-without-variables.md)
+- [Readers of overwritten files were refused or lost](readers-of-overwritten-files.md)
 - [Recovering a plan overwrote another tool's write](recovered-plan-overwrites.md)
 - [After a redirect changed its target, an array had the values of the other store](redirect-to-another-store.md)
 - [A reduction is refused while live arrays exceed a lowered capacity (open)](reduction-above-lowered-capacity.md)
+- [A refused mask file looks absent (open)](refused-mask-looks-absent.md)
 - [A refused node had already renamed its segments](refused-node-renames-segments.md)
 - [A refused range made an intact chunk unreadable](refused-ranges.md)
 - [Valid functions raised at their launch](refused-valid-functions.md)
@@ -320,6 +369,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [After a remount, the nodes saved nothing at a stop](remount-prevents-save.md)
 - [A removed input failed unrelated writes](removed-input-fails-writes.md)
 - [A file that was renamed into place just after the opening passed as unchanged](rename-in-the-tick-of-the-opening.md)
+- [A file that was opened again after `cp` had the old packing](reopened-file-had-old-metadata.md)
 - [A repair did not reach its dataset](repair-after-dataset-assignment.md)
 - [Full nodes waited for each other in a repair](repair-deadlock.md)
 - [Repairs and commits copied a shared block once per version](repair-duplicates-shared-blocks.md)
@@ -333,6 +383,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A remote zip archive, or a raster with another reader, took the values of its replacement](replaced-remote-archive.md)
 - [Replacing a store reset the modes of its files](replaced-store-modes.md)
 - [A replacement coordinator imposed its default settings](replacement-coordinator-changes-settings.md)
+- [A replacement discarded the append of another program](replacement-discards-other-write.md)
 - [Replacing the wrong coordinator ended the quorum](replacement-ends-quorum.md)
 - [close() freed the array that had replaced a saved one](replacement-of-saved-array.md)
 - [A replay freed a cached rechunk while the launch that fills it ran](replay-frees-cache-in-use.md)
@@ -366,6 +417,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A retry of a SciPy function reused no tile](scipy-retry-reuses-nothing.md)
 - [SciPy wrote a scalar variable over a record](scipy-scalar-overwrites-record.md)
 - [A SciPy ufunc with `where=` corrupted its executor](scipy-ufunc-with-where.md)
+- [Other users could read scratch, and its reader ran a task's pickle](scratch-is-readable-and-reader-unpickles.md)
 - [globals() lacked the script's variables](script-globals-by-name.md)
 - [A handler that another handler installed could raise inside HDF5](second-interrupt-inside-hdf5-write.md)
 - [A second `recover_arrays()` after a loss raised](second-recovery-of-a-snapshot.md)
@@ -399,12 +451,15 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [str.split raised for chunked strings](split-of-chunked-strings.md)
 - [An earlier error made an executor stale in the middle of a task](squash-applied-to-later-function.md)
 - [A store that is opened again through a cache mixes two versions (open)](stale-cached-chunks.md)
+- [Stale caches of NFS could drop a part of an update](stale-caches-drop-part-of-update.md)
 - [A stale task with effects overwrote later output](stale-effect-tasks.md)
 - [A retry ignored an attribute added to NumPy](stale-manifest.md)
 - [A replaced raster left its projection and world files](stale-raster-sidecars.md)
+- [`recover_variables()` returned the value of an earlier cell](stale-variable-names-after-stop.md)
 - [A withheld drop kept a stale value](stale-withheld-array.md)
 - [A stalled coordinator disk hung every commit](stalled-coordinator-disk.md)
 - [A node cannot start on a file system without a free block](start-without-free-block.md)
+- [Tasks applied a setup's wrapper twice, and its registered functions kept old globals](state-after-setup.md)
 - [A discarded task left state in its executor](state-of-discarded-tasks.md)
 - [The reader of a program's own engine had other globals in tasks](state-of-user-engines.md)
 - [Captured objects lost state that their pickles omit](state-that-pickles-omit.md)
@@ -419,28 +474,37 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A join repeated finished tiles of a function with effects and a slow setup](subtasks-with-effects.md)
 - [An error that NumPy suppressed in a worker reached no thread](suppressed-error-of-idle-worker.md)
 - [A suspended client got NodeLostError from a healthy cluster](suspended-client.md)
+- [An array took the values of a copy that was renamed into its place](swapped-store-changed-values.md)
+- [A truncated file among many gave wrong times](tasks-opened-truncated-files.md)
 - [A copy of a temporary directory was removed](temporary-directory-copy-removed.md)
 - [An open temporary file missed the write to its name](temporary-file-stays-empty.md)
 - [Servers with temporary directories took over durable state](temporary-server-in-persistent-cluster.md)
+- [Threads of a client crashed while they read a NetCDF source](threads-crashed-in-netcdf-sources.md)
+- [Three wrong results that no change removes](three-wrong-results-without-a-fix.md)
 - [Generated NetCDF files and slowly generated rasters counted as changed](time-of-generated-netcdf-file.md)
 - [A raster that a service generates counted as changed](time-of-generated-raster.md)
 - [The batch timer could submit a launch that was held for its consumer](timer-flushes-held-launch.md)
 - [`--trust-disk` ignored a log with a torn write](trust-disk-torn-log.md)
 - [A captured set had another type in tasks (partly open)](type-of-captured-sets.md)
 - [Results per lane wrapped silently](unchecked-cast-of-lane-results.md)
+- [Fractions in rasters and the packing codecs of Zarr 3 were not checked](unchecked-raster-fractions-and-packing-codecs.md)
 - [A dataset without chunks read the file that had replaced its own](unchunked-dataset-reopens-replaced-file.md)
 - [An unchunked raster with an opener mixed two versions](unchunked-opener-raster.md)
 - [A raster with an opener crashed the client](unclosed-raster-with-opener.md)
 - [An annotation under `TYPE_CHECKING` failed `map_blocks`](undefined-deferred-annotation.md)
+- [`svd` raised for an underflow of its own products](underflow-in-gram-svd.md)
 - [A Zarr filter refused a value that rounds to zero](underflow-in-zarr-filter.md)
 - [A task on a stalled mount blocked Ctrl-C and all later writers](unkillable-effect-task.md)
 - [Inputs that a reader finds by itself were not checked](unlisted-inputs.md)
 - [Unnamed state of platform packages, and pint's registry, did not reach tasks (partly open)](unnamed-platform-state.md)
 - [An error of `to_zarr` said "variable None"](unnamed-variable-in-zarr-error.md)
+- [`open_mfdataset` of many files refused a lock of `threading`](unpicklable-lock-stopped-many-files.md)
 - [Unpickling in the client overwrote a class of the script](unpickling-overwrites-client-class.md)
+- [An unreachable server was reported as a removal](unreachable-server-was-a-removal.md)
 - [An unrelated array rolled back the update of a saved array](unrelated-array-fails-durable-update.md)
 - [Tasks compute some cached results again](unsent-cache-entries.md)
 - [Variables with `_Unsigned` were refused, or saved with the wrong sign](unsigned-bytes.md)
+- [A failed `to_netcdf` inside a task emptied the old file](unstaged-write-in-task.md)
 - [Compiled code saw files at another time than the line](untracked-file-access.md)
 - [An unused lazy import of an absent package failed the launch](unused-lazy-import.md)
 - [`polyfit` with a large `rcond`, and weighted means of constant integers (open)](unusual-arguments-of-statistics.md)
@@ -456,7 +520,9 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Every repetition of a broadcast was uploaded](upload-of-broadcast.md)
 - [Two statistics of a constant series were rounded](variance-of-constant-series.md)
 - [fault.arrays and recovery returned the wrong views](views-of-fault-arrays.md)
+- [A cluster on the snapshot of a volume deleted the scratch of its original](volume-snapshot-deletes-scratch.md)
 - [An epoch without a crash repeated side effects](voluntary-epochs-repeat-effects.md)
+- [The last checkpoint followed a prediction that was often wrong](wall-time-deadline-counts-members.md)
 - [Functions missed warning filters](warning-filters-of-functions.md)
 - [The weighted mean of a file was a multiple of the right value](weighted-mean-of-file.md)
 - [The window was bounded only for the whole cluster](window-per-node.md)
