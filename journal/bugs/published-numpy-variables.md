@@ -6,7 +6,8 @@
 - **Fix:** A NumPy variable above 256 KiB is uploaded, and the pickle refers to it by a negative index, which no earlier pickle has. `get_published` gathers it again,
   a read-only client loads it lazily, and a checkpoint stores it as the NumPy array that it was. Indexes, attributes and Python objects stay in the pickle. If that is
   large, the earlier launches commit first, so a refusal undoes only the `publish`.
+- **Failed attempts:** The first version registered only distributed variables for refills, so `get_published` raised `DataLostError` right after a loss. It also gathered
+  inside the unpickler, whose fallback for changed classes caught the errors of those reads.
 - **Rejected:** Storing the whole pickle as blocks would make every reader download all variables.
 - **Cost:** Such a variable takes capacity, also when a checkpoint is resumed. Like a distributed one, it needs a durable sync or a checkpoint to survive the loss of both holders.
-  Its lost blocks are not refilled: `get_published` resumes its name from the checkpoint.
 - **Test:** `tests/integration/test_published_numpy_variables.py`.

@@ -6,7 +6,8 @@ import xarray as xr
 
 import reorder as ro
 from reorder.protocol import link
-from tests.integration.test_automatic_checkpoints import connect_to_new_cluster
+from tests.faults.test_refill import kill_holders
+from tests.integration.test_automatic_checkpoints import connect_to_new_cluster, start_cluster
 from tests.integration.test_read_only_client import pulls, reader, writer  # noqa: F401
 
 VALUES = np.random.default_rng(0).random((4, 200, 300))
@@ -70,7 +71,28 @@ def test_refused_header_rolls_back_no_earlier_launch(writer):  # noqa: F811
 def test_automatic_checkpoint_keeps_the_variables_as_numpy_arrays(tmp_path):
     with connect_to_new_cluster(tmp_path) as client:
         client.publish("dataset", make_dataset().assign(chunked=("step", ro.arange(6, chunks=2))))
+        client.publish("array", make_dataset().tas)
     with connect_to_new_cluster(tmp_path) as client:
         for dataset in (client.get_published("dataset"), ro.restore(tmp_path)["dataset"]):
             assert isinstance(dataset.chunked.data, ro.Array)
             assert_numpy_variables(dataset.drop_vars("chunked"), make_dataset())
+        assert_numpy_variables(client.get_published("array").to_dataset(), make_dataset().tas.to_dataset())
+
+
+@pytest.mark.long
+def test_lost_variables_are_refilled_from_the_automatic_checkpoint(tmp_path):
+    with (
+        start_cluster(tmp_path, nodes=4, hosts=4) as cluster,
+        ro.connect(cluster, data_loss_timeout=0.5) as client,
+    ):
+        client.publish("dataset", make_dataset())
+        kill_holders(cluster, client)
+        assert_numpy_variables(client.get_published("dataset"), make_dataset())
+
+
+@pytest.mark.long
+def test_automatic_checkpoint_has_a_data_array_with_a_distributed_coordinate(tmp_path):
+    with connect_to_new_cluster(tmp_path) as client:
+        client.publish("tas", xr.DataArray(ro.ones(6, chunks=2), {"lat": ("x", ro.arange(6, chunks=2))}, "x"))
+    with connect_to_new_cluster(tmp_path) as client:
+        np.testing.assert_array_equal(client.get_published("tas").lat, np.arange(6))

@@ -35,7 +35,7 @@ from reorder.protocol.coordination import ORIGINAL_HISTORY_ID
 from reorder.protocol.grid import is_empty_region, make_full_region, split_region
 from reorder.transport.credentials import ConnectionInfo
 from reorder.xarray.checkpoint_series import CheckpointSeries, CommittedNames, make_cluster_id, select_names
-from reorder.xarray.checkpoint_values import ValueEncoder, iterate_array_keys
+from reorder.xarray.checkpoint_values import ValueEncoder, iterate_array_keys, iterate_refillable_keys
 from reorder.xarray.checkpoints import publish_checkpoint, record_latest_checkpoint
 
 _logger = logging.getLogger("reorder.checkpoint")
@@ -140,8 +140,8 @@ def register_refill_sources(
         if is_saved and name in manifest.values and any(item.versions for item in names.list_values([name])):
             encoder = ValueEncoder(lambda array: np.empty(0, object))
             with suppress(TypeError, ValueError):  # An upgrade of a library has changed its structure.
-                own_keys = iterate_array_keys(encoder.encode_value(names.view_value(name), name), None)
-                pairs = list(zip(iterate_array_keys(manifest.values[name], None), own_keys, strict=True))
+                own_keys = iterate_refillable_keys(encoder.encode_value(names.view_value(name), name))
+                pairs = list(zip(iterate_refillable_keys(manifest.values[name]), own_keys, strict=True))
                 arrays.update((key, encoder.arrays[own_key]) for key, own_key in pairs)
     add_refill_sources(session.channel, series.store, manifest, arrays)
 

@@ -374,6 +374,15 @@ def iterate_array_keys(document: Any, read_array: Callable[[str], NDArray[Any]] 
         yield from iterate_array_keys(item, read_array)
 
 
+def iterate_refillable_keys(document: Any) -> Iterator[str]:
+    """Yield the keys of distributed arrays and of NumPy arrays, which publish may upload, in order."""
+    if isinstance(document, list) and document and document[0] != "distributed_objects":
+        if document[0] in ("array", "numpy_array"):
+            yield document[1]
+        for item in document[1:]:
+            yield from iterate_refillable_keys(item)
+
+
 def decode_value(
     session: Session | None, document: Any, open_array: Callable[[str, Grid | None], Any]
 ) -> Any:

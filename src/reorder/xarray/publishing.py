@@ -3,7 +3,7 @@
 import io
 import sys
 import warnings
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from datetime import timedelta, timezone
 from typing import Any
@@ -29,7 +29,17 @@ from reorder.xarray.stored_objects import reduce_object
 _PORTABLE_PACKAGES = sys.stdlib_module_names | {"cftime", "numpy", "pandas", "pyarrow", "reorder", "xarray"}
 
 
-class UploadedArray(Array):
+class _UnwrittenArray(Array):
+    """An array that nothing writes to. It may belong to no session, and then cannot launch a copy."""
+
+    __slots__ = ()
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> Array:
+        """The constructor of DataArray copies its coordinates."""
+        return self
+
+
+class UploadedArray(_UnwrittenArray):
     """The values of a NumPy variable, which are on the nodes because the catalog has little space."""
 
     __slots__ = ()
@@ -58,10 +68,11 @@ class _ArrayPickler(cloudpickle.Pickler):  # type: ignore[misc]
 
 class _ArrayUnpickler(ClassPreservingUnpickler):
     arrays: Sequence[Array]
-    load_upload: Callable[[Array], Any]
 
     def persistent_load(self, index: int) -> Any:
-        return self.load_upload(self.arrays[~index]) if index < 0 else self.arrays[index]
+        array = self.arrays[~index if index < 0 else index]
+        # A read-only client passes its own lazy arrays.
+        return _mark_upload(array) if index < 0 and isinstance(array, Array) else array
 
 
 class _OmittedObject(xr.Index):
@@ -91,9 +102,13 @@ def split_object(data: object, session: Session | None = None) -> tuple[bytes, l
         raise TypeError(f"publish takes an Array, DataArray, Dataset or DataTree, not {type(data).__name__}")
     prepared = prepare_object(data)
     if session is not None:
-        for item in prepared.subtree if isinstance(prepared, xr.DataTree) else [prepared]:
-            _upload_variables(session, item.dataset if isinstance(item, xr.DataTree) else item)
+        for item in _list_datasets(prepared):
+            _upload_variables(session, item)
     return _dump_object(prepared)
+
+
+def _list_datasets(data: Labelled | xr.DataTree) -> list[Labelled]:
+    return [node.dataset for node in data.subtree] if isinstance(data, xr.DataTree) else [data]
 
 
 def _upload_variables(session: Session, data: Labelled) -> None:
@@ -127,16 +142,19 @@ def prepare_object(data: xr.DataArray | xr.Dataset | xr.DataTree) -> Any:
 
 
 def get_published(session: Session, name: str) -> Any:
-    return join_registers(*publication.copy_values(session, name), Array.compute)
+    data = join_registers(*publication.copy_values(session, name), Array)
+    for item in () if isinstance(data, Array) else _list_datasets(data):
+        for variable in get_variables(item).values():
+            if is_distributed(variable) and isinstance(variable.data, UploadedArray):
+                variable.data = variable.data.compute()
+    return data
 
 
 def join_registers(
-    registers: list[Register], is_object: bool, load_upload: Callable[[Array], Any] = _mark_upload
+    registers: list[Register], is_object: bool, array_type: type[Array] = _UnwrittenArray
 ) -> Any:
-    first, *arrays = map(Array.from_register, registers)
-    if not is_object:
-        return first
-    return join_object(evaluate_on_driver(first.get_expression()).tobytes(), arrays, load_upload)
+    first, arrays = Array.from_register(registers[0]), list(map(array_type.from_register, registers[1:]))
+    return join_object(evaluate_on_driver(first.get_expression()).tobytes(), arrays) if is_object else first
 
 
 def publish_references(session: Session, values: Mapping[str, Any]) -> None:
@@ -167,17 +185,12 @@ def _clean_encoding(encoding: dict[Any, Any]) -> None:
         encoding["source"] = remove_credentials(source)
 
 
-def join_object(
-    pickled: bytes, arrays: Sequence[Array], load_upload: Callable[[Array], Any] = lambda array: array
-) -> Any:
-    """load_upload converts those of arrays that were NumPy variables.
-
-    After an upgrade, omit the attributes, encodings and indexes whose classes may have changed.
-    """
+def join_object(pickled: bytes, arrays: Sequence[Array]) -> Any:
+    """After an upgrade, omit the attributes, encodings and indexes whose classes may have changed."""
     try:
-        return _load_object(_ArrayUnpickler, pickled, arrays, load_upload)
+        return _load_object(_ArrayUnpickler, pickled, arrays)
     except Exception as error:
-        data = _load_object(_PortableUnpickler, pickled, arrays, load_upload)
+        data = _load_object(_PortableUnpickler, pickled, arrays)
         omitted_names: list[str] = []
         if isinstance(data, xr.DataTree):
             data = data.map_over_datasets(lambda dataset: _remove_omitted(dataset.copy(), omitted_names))
@@ -190,14 +203,9 @@ def join_object(
         return data
 
 
-def _load_object(
-    unpickler_type: type[_ArrayUnpickler],
-    pickled: bytes,
-    arrays: Sequence[Array],
-    load_upload: Callable[[Array], Any],
-) -> Any:
+def _load_object(unpickler_type: type[_ArrayUnpickler], pickled: bytes, arrays: Sequence[Array]) -> Any:
     unpickler = unpickler_type(io.BytesIO(pickled))
-    unpickler.arrays, unpickler.load_upload = arrays, load_upload
+    unpickler.arrays = arrays
     return unpickler.load()
 
 
