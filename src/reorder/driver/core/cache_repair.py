@@ -40,6 +40,9 @@ class CacheRepair:
         """
         tree = self._dispatcher.tree
         if self._step is None:
+            # A cut has cancelled the listing. A new one must not clear the fault of an open Replicate.
+            if tree.replicas.value < self._listing_sequence and not tree.replicas.open_count:
+                self._listing_sequence = self._dispatcher.list_blocks(self._versions)
             return tree.replicas.value >= self._listing_sequence and not self._dispatch_step(reserve_storage)
         if (fault := tree.launches.fault) is not None:
             raise UnrepairableCacheError(f"a task ended with {fault.kind.name}")

@@ -8,12 +8,11 @@ import pytest
 import reorder as ro
 from reorder.driver.core.dispatch import Dispatcher
 from tests.capacity_support import SERIES_CHUNKS, VALUES, connect_with_capacity, open_archive
-from tests.support import parametrize_trigger, wait_until
+from tests.support import wait_until
 
 
 @pytest.mark.long
-@parametrize_trigger("the repair waits for a listing that has been cancelled", ro.LaunchCancelledError)
-def test_drop_during_a_repair_of_the_cache_does_not_hang_the_read(tmp_path, monkeypatch, has_trigger):
+def test_drop_during_a_repair_of_the_cache_does_not_hang_the_read(tmp_path, monkeypatch):
     cancel_replication = Dispatcher.cancel_replication
 
     def cancel_and_resume(self):
@@ -21,9 +20,9 @@ def test_drop_during_a_repair_of_the_cache_does_not_hang_the_read(tmp_path, monk
         is_cancelled.set()
 
     def resume_node():
-        is_cancelled.wait(30 if has_trigger else 1)
+        is_cancelled.wait(30)
         cluster.resume_node(1)
-        if has_trigger and not has_returned.wait(10):
+        if not has_returned.wait(120):
             client.cancel()
 
     is_cancelled, has_returned = threading.Event(), threading.Event()
@@ -39,10 +38,10 @@ def test_drop_during_a_repair_of_the_cache_does_not_hang_the_read(tmp_path, monk
         cluster.pause_node(1)
         monkeypatch.setattr(Dispatcher, "cancel_replication", cancel_and_resume)
         (thread := threading.Thread(target=resume_node)).start()
-        if has_trigger:
-            small.clear()
+        small.clear()
         try:
             np.testing.assert_array_equal(series.max(axis=0).compute(), VALUES.max(axis=0))
         finally:
             has_returned.set()
             thread.join()
+        assert is_cancelled.is_set()

@@ -1,0 +1,9 @@
+# A drop during a repair of the cache made a read hang
+
+- **Found by:** earlier records.
+- **Symptom:** After the loss of a node, `del small` and a read of a cached rechunk never returned, if another node answered late.
+- **Cause:** The commit of the drop cancels every open command to the replicas, including the repair's listing. It copies nothing, so the watermark never reached the listing.
+- **Fix:** The repair sends its listing again once that has been cancelled and no other command is open.
+- **Failed attempts:** The first version did not wait for the other commands. It passed the test, but a listing clears the fault of an open copy, which a cut would then have missed.
+- **Cost:** One more listing in that case.
+- **Test:** `tests/faults/test_cancelled_listing.py`.
