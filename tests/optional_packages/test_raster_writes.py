@@ -74,6 +74,16 @@ def test_fraction_is_refused_in_an_inherited_dtype(tmp_path, open_raster, name, 
         write(tmp_path / name)
 
 
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="rioxarray has recorded the same string")
+def test_fraction_is_rounded_if_the_program_names_the_dtype_of_the_raster_again(tmp_path):
+    make_raster(7).rio.write_nodata(0).rio.to_raster(path := tmp_path / "a.tif")
+    raster = xr.load_dataarray(path, engine="rasterio")
+    raster /= 4
+    raster.encoding["dtype"] = "uint8"
+    raster.rio.to_raster(path)
+    assert read_value_and_origin(path) == (2, 0)
+
+
 def test_packed_variables_of_a_dataset_keep_their_values(tmp_path):
     (raster := make_raster(7, "f8")).encoding.update(PACKING)
     xr.Dataset({"u": raster, "v": raster}).rio.to_raster(tmp_path / "a.tif")
