@@ -136,7 +136,7 @@ def test_dataset_without_chunks_sees_an_update_of_its_icechunk_session(tmp_path,
     assert opened.chunk().t.sum().item() == opened.t.sum().item() == 8
 
 
-def test_write_into_the_directory_of_an_engine_keeps_its_values(tmp_path, monkeypatch):
+def open_directory(name):
     class DirectoryArray(xr.backends.BackendArray):
         def __init__(self, directory):
             self.directory, self.shape, self.dtype = directory, (4,), np.dtype(float)
@@ -150,12 +150,16 @@ def test_write_into_the_directory_of_an_engine_keeps_its_values(tmp_path, monkey
                 {"t": ("x", xr.core.indexing.LazilyIndexedArray(DirectoryArray(filename_or_obj)))}
             )
 
+    return xr.open_dataset(name, engine=DirectoryBackend, chunks={})
+
+
+def test_write_into_the_directory_of_an_engine_keeps_its_values(tmp_path, monkeypatch):
     (tmp_path / "project/shape").mkdir(parents=True)  # It has the name of an attribute.
     monkeypatch.chdir(tmp_path / "project")
     write_forecast("shape/a.nc", 1)
     (directory := tmp_path / "input").mkdir()
     np.ones(4).tofile(directory / "a.nc")
-    opened = xr.open_dataset(str(directory), engine=DirectoryBackend, chunks={})
+    opened = open_directory(str(directory))
     write_forecast("shape/a.nc", 2)
     assert type(opened.t.data.get_expression()) is Source
     write_forecast(directory / "a.nc", 1)
@@ -181,3 +185,12 @@ def test_threads_of_the_client_read_one_netcdf_file_at_a_time(tmp_path, monkeypa
         days = pool.map(lambda index: leaf.read_region(((index, index + 1), (0, 1))).item(), range(4))
         assert list(days) == [1, 2, 3, 4]
     assert lock_states == [True] * 4
+
+
+def test_write_into_the_relative_directory_of_an_engine_keeps_its_values(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "data").mkdir()
+    np.ones(4).tofile("data/a.nc")
+    opened = open_directory("data")
+    write_forecast("data/a.nc", 1)
+    assert opened.t.values.tolist() == [1] * 4

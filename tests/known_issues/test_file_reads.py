@@ -46,3 +46,42 @@ def test_overwritten_file_is_opened_again_beside_a_handle_of_the_program(client,
         shutil.copy(tmp_path / "download.nc", path)
         with suppress(OSError), xr.open_dataset(path, chunks={}) as new:
             assert new.day.values.tolist() == new.rain.max("station").values.tolist() == [101, 102, 103, 104]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new entry hides the rename of a directory")
+def test_older_chunk_directory_that_is_moved_in_and_gets_a_new_entry_is_detected(client, tmp_path):
+    for value in (1, 2):
+        zarr.create_array(tmp_path / str(value), data=np.full(4, value), chunks=(2,))
+    array = ro.from_zarr(tmp_path / "1")
+    shutil.rmtree(tmp_path / "1/c")
+    (tmp_path / "2/c").rename(tmp_path / "1/c")
+    (tmp_path / "1/c/2").touch()
+    with suppress(ro.SourceChangedError):
+        assert array.sum().item() == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only direct sources have a fingerprint")
+def test_source_of_a_nested_virtual_dataset_is_checked(client, tmp_path):
+    def write_values(value):
+        with h5py.File(tmp_path / "new.h5", "w") as file:
+            file["t"] = np.full(4, value, float)
+        (tmp_path / "new.h5").rename(tmp_path / "day.h5")
+
+    h5py = pytest.importorskip("h5py")
+    write_values(1)
+    for name, source_name in (("month.h5", "day.h5"), ("year.h5", "month.h5")):
+        (layout := h5py.VirtualLayout((4,), float))[:] = h5py.VirtualSource(source_name, "t", (4,))
+        with h5py.File(tmp_path / name, "w") as file:
+            file.create_virtual_dataset("t", layout)
+    with xr.open_dataset(tmp_path / "year.h5", engine="netcdf4", chunks={}) as opened:
+        write_values(2)
+        with suppress(ro.SourceChangedError):
+            assert opened.t.sum().item() == 4
+
+
+@pytest.mark.xfail(strict=True, raises=ro.SourceChangedError, reason="the update replaces the file by a copy")
+def test_dataset_without_chunks_is_chunked_after_an_update_of_its_netcdf_file(client, tmp_path):
+    write_forecast(path := tmp_path / "a.nc", 1)
+    with xr.open_dataset(path) as opened:
+        xr.Dataset({"other": ("y", np.ones(2))}).to_netcdf(path, mode="a")
+        assert opened.rain.chunk().max().item() == 4

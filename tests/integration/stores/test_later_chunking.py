@@ -1,7 +1,7 @@
 """A dataset in a bucket has the version of its opening, however late it is chunked."""
 
 import socket
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 
 import numpy as np
 import pytest
@@ -103,3 +103,11 @@ def test_unread_chunk_of_a_bucket_without_a_listing_is_validated(stored, url, op
     assert array[2:].sum().item() == 3
     with pytest.raises(ro.SourceChangedError, match="c/0 was modified after it was opened"):
         array.sum().item()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the listing equals that after an append alone")
+def test_correction_of_the_chunk_that_an_append_extends_is_detected(stored, opened):
+    stored.append(np.ones(1))
+    stored[4] = 2
+    with suppress(ro.SourceChangedError):
+        assert opened.t.chunk(2).sum().item() == 5

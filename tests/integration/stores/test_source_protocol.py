@@ -222,3 +222,13 @@ def test_source_below_each_wrapper_keeps_its_values(source, change):
             np.testing.assert_array_equal(array, WRAPPERS[name](create_dataset(1)), name)
         if change == "append" and source.is_zarr:
             assert Source in map(type, iterate_leaves(array.data.get_expression())), f"{name} was loaded"
+
+
+def test_references_keep_their_values_when_a_write_replaces_their_objects(url, options):
+    stored = zarr.create_array(url, data=np.ones(4), compressors=None, storage_options=options)
+    references = {"zarr.json": json.dumps(stored.metadata.to_dict()), "c/0": [f"{url}/c/0"]}
+    remote_options = {**options, "asynchronous": True}
+    reference_options = {"fo": references, "remote_protocol": "s3", "remote_options": remote_options}
+    array = ro.from_zarr("reference://", storage_options=reference_options)
+    ro.to_zarr(ro.zeros(4), url, overwrite=True, storage_options=options)
+    assert array.sum().item() == 4

@@ -15,7 +15,7 @@ from reorder.files.http_requests import (
     read_sample,
     read_with_validator,
 )
-from reorder.files.locations import join_key
+from reorder.files.locations import find_origin_url, join_key
 from reorder.files.object_store.event_loop import run_concurrently
 from reorder.files.object_store.fsspec_clients import FsspecClient
 from reorder.files.object_store.store_client import ObjectInfo, make_object_info
@@ -77,6 +77,12 @@ class ReferenceClient(FsspecClient):
     def find_local_file(self, key: str) -> str | None:
         protocol, _, path = self._find_target(key).rpartition("://")
         return path if path and protocol in ("", "file") else None
+
+    def find_remote_file(self, key: str) -> str | None:
+        protocol, _, path = self._find_target(key).rpartition("://")
+        if protocol in ("", "file", "http", "https"):
+            return None
+        return find_origin_url(self._file_system.fss[protocol], path)
 
     def _get_reference(self, key: str) -> Any:
         try:

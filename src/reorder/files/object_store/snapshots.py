@@ -123,6 +123,8 @@ class ObjectSnapshot:
     metadata: str | None = None
     """The result of _read_metadata at the opening. Pins cannot detect new packing before the first read."""
     http_versions: HttpVersions | None = None
+    remote_paths: tuple[str, ...] = ()
+    """The results of client.find_remote_file."""
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         """Up to release 0.4, a store without versions had the time of its opening in place of pins."""
@@ -133,7 +135,7 @@ class ObjectSnapshot:
 
     @property
     def other_paths(self) -> tuple[str, ...]:
-        paths = [fingerprint.path for fingerprint in (self.fingerprints or {}).values()]
+        paths = [*self.remote_paths, *(item.path for item in (self.fingerprints or {}).values())]
         if self.identity is None:
             return tuple(paths)
         # The directory of a store also holds its other arrays, so it counts only if path is not the array's.
@@ -383,4 +385,5 @@ def take_object_snapshot(
         pins,
         metadata.text if metadata else None,
         http_versions,
+        tuple(sorted(filter(None, {client.find_remote_file(join_key(prefix, name)) for name in objects}))),
     )

@@ -113,6 +113,10 @@ class StoreClient:
         """Return the path of the local file that holds an object, if the store names one."""
         return None
 
+    def find_remote_file(self, key: str) -> str | None:
+        """Likewise return the URL of a file that this program could overwrite."""
+        return None
+
     def move_root(self, relative_path: str) -> "StoreClient | None":
         """Return the client of a prefix, or of the parent for "..". None if this store cannot reach it."""
         return None

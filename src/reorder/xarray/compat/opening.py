@@ -37,7 +37,12 @@ from reorder.files.zarr_overlay import OverlayStore
 from reorder.xarray.compat import byte_range_files
 from reorder.xarray.compat.many_files import open_in_tasks
 from reorder.xarray.compat.patching import Original, Patch
-from reorder.xarray.compat.readers import find_zarr_array, prepare_sources, record_identity
+from reorder.xarray.compat.readers import (
+    add_input_directory,
+    find_zarr_array,
+    prepare_sources,
+    record_identity,
+)
 from reorder.xarray.compat.replaced_files import RefusingOpener, register_manager
 
 MIN_DISTRIBUTED_FILE_COUNT = 64
@@ -108,6 +113,12 @@ def _open_unchanged_file(open_file: Original, filename_or_obj: Any, *args: Any, 
         for dataset in _list_datasets(opened):
             _record_identities(dataset)
         fingerprint.check()
+    elif os.path.isdir(path):
+        with combine_clock_waits():
+            for variable in (
+                item for dataset in _list_datasets(opened) for item in dataset.variables.values()
+            ):
+                add_input_directory(variable._data, path)
     return opened
 
 

@@ -307,6 +307,14 @@ def record_identity(reader: Any) -> None:
         _record_packing(backend)
 
 
+def add_input_directory(reader: Any, directory: str) -> None:
+    """Record that reader was opened from directory, whose name its state may not tell from other text."""
+    record_identity(reader)
+    if identity := get_recorded_identity(backend := get_wrapper_chain(reader)[-1]):
+        directories = (*identity.input_directories, os.path.realpath(directory))
+        vars(backend)[_IDENTITY_ATTRIBUTE] = identity._replace(input_directories=directories)
+
+
 def _record_packing(backend: Any) -> None:
     opened = _find_file(backend)[1]
     is_remote = "://" in opened if isinstance(opened, str) else hasattr(opened, "fs")
