@@ -20,9 +20,10 @@ Mirrors must keep working, and each has its own ETags and times.
 - **Only the server's clock counts:** `Date` plus `Age`. The comparison for NetCDF files and rasters had used the client's.
 - **A time of the response is recognized by asking twice.** A `Last-Modified` within 2 s of `Date` is requested again after 1.1 s. Deciding at the opening fails for a store that was just written.
 - **A sample is the size and the first 16 KiB of a chunk,** or one of eight parts of a NetCDF file. A Blosc header holds the offsets of all blocks, so it changes with almost any value.
-- **Arrays of up to 256 files are sampled whole,** which is eight rounds of 32 requests. Only that shows the removal of a chunk, or a change on a server with ETags alone.
-  The arrays of a dataset share a limit of 1,024: 200 variables of 100 chunks would have taken 20,000 requests. A larger array has eight witnesses. They are compared for a chunk without evidence of its own, if the metadata has a new validator or the server sends no times.
-- **An append is no change.** The chunk that it extends is judged by the witnesses and by its pin.
+- **Arrays of up to 256 files are sampled whole.** Only that shows the removal of a chunk, or a change on a server with ETags alone.
+  The arrays of a dataset share that limit, and six connections: 20 variables of 200 chunks open in 2.4 s on Python's `http.server`, and took 109 s with limits for each array. A larger array has eight witnesses. They are compared for a chunk without evidence of its own, if the metadata has a new validator or the server sends no times.
+- **An append is no change.** The chunk that it extends is judged by the witnesses and by its pin. A wrong guess was that an append rewrites nothing else: xarray's also rewrites
+  every variable without its dimension. So an equal sample of a small or compressed chunk outweighs its time, and a variable that is chunked after such an append is not judged by times.
 - **A dataset on S3 without `chunks=` records the server's time** in one request. Its later listing has the time of each object.
   On every service, the first `.chunk()` of a variable also reads its index coordinates again, which needs no clock.
 - **obstore, caches, kerchunk's chunks and a bucket without a listing use the same rules.** If a read does not return its headers, a sample does. obstore omits `Date`, so there the client's clock dates the opening.
@@ -35,7 +36,7 @@ every sample. Pins still cover each chunk that was read. `tests/known_issues/tes
 
 ## Cost
 
-aiohttp's server on loopback and two nodes of one executor, on a loaded machine. Ranges are of three alternating runs, each the best of four repetitions.
+Measured with 32 concurrent samples: aiohttp's server on loopback and two nodes of one executor, on a loaded machine. Ranges are of three alternating runs, each the best of four repetitions.
 
 | | Pins alone | With validators |
 | --- | --- | --- |

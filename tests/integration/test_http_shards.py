@@ -37,3 +37,15 @@ def test_corrupt_chunk_of_an_unchanged_shard_is_reported(tmp_path, key):
     corrupt_file(tmp_path / "a/c/0", 0)
     with start_server(SERVER_PROGRAM, tmp_path) as url, pytest.raises(CorruptSourceError, match="a/c/0"):
         ro.from_zarr(f"{url}/a")[key].compute()
+
+
+def test_shard_with_validators_that_is_rewritten_between_requests_raises(tmp_path):
+    values = np.arange(16.0).repeat(4)
+    for name, first_value in (("old", 0), ("later", 0.123456789)):
+        values[:4] = first_value
+        zarr.create_array(tmp_path / name, data=values, chunks=(4,), shards=(64,), compressors=None)
+    with start_server(REPLACING_SERVER_PROGRAM.replace("if True:", "if False:"), tmp_path) as url:
+        array = ro.from_zarr(f"{url}/old")
+        (tmp_path / "later").rename(tmp_path / "new")
+        with pytest.raises(ro.SourceChangedError, match="c/0 was modified"):
+            array[8:12].compute()

@@ -200,8 +200,25 @@ def test_variables_of_a_dataset_share_the_limit_on_samples(tmp_path, url, monkey
     monkeypatch.setattr(HttpClient, "read_sample", count_sample)
     for name in "abcde":
         zarr.create_array(
-            tmp_path / "a", name=name, shape=(256,), chunks=(1,), dtype=float, dimension_names=["x"]
+            tmp_path / "a", name=name, shape=(100,), chunks=(1,), dtype=float, dimension_names=["x"]
         )
     zarr.consolidate_metadata(tmp_path / "a")
     xr.open_zarr(f"{url}/a")
     assert len(keys) == 5 * (1 + 8)
+
+
+@pytest.mark.parametrize("chunks", [None, {}])
+def test_variable_that_an_append_rewrites_is_unchanged(tmp_path, url, chunks):
+    mask = np.random.default_rng(0).integers(2, size=200_000)
+    dataset = xr.Dataset({"t": ("time", np.ones(2)), "mask": ("x", mask), "height": ("y", np.ones(2))})
+    dataset.to_zarr(tmp_path / "a", encoding={"mask": {"chunks": mask.shape}})
+    set_times(tmp_path / "a", EARLIER_TIME)
+    opened = xr.open_zarr(f"{url}/a", chunks=chunks)
+    shutil.copytree(tmp_path / "a", tmp_path / "b")
+    dataset.to_zarr(tmp_path / "b", append_dim="time")
+    shutil.copytree(tmp_path / "b", tmp_path / "a", dirs_exist_ok=True)
+    (tmp_path / "mirror").touch()  # Most servers derive the ETag from the time.
+    set_times(tmp_path / "a", LATER_TIME)
+    set_times(tmp_path / "a/t/c/0", EARLIER_TIME)
+    advance_clock(tmp_path)
+    xr.testing.assert_equal(opened.chunk().compute(), dataset)

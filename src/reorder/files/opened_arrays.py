@@ -3,6 +3,8 @@
 import os
 from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from itertools import starmap
 from typing import Any, NamedTuple, Self
 from weakref import WeakSet
 
@@ -43,6 +45,8 @@ class _Opening:
     """Of its dataset."""
     server_time: int | None = None
     """Of an opening that has left the source for later."""
+    other_axes: Sequence[tuple[zarr.Array[Any], int]] = ()
+    """Likewise, an array and its axis for each dimension of the dataset that this array lacks."""
     labels: Sequence[tuple[str, Label]] = ()
     """Likewise, with their paths. A source that is recorded later must not pair them with newer values."""
 
@@ -84,8 +88,11 @@ def record_sources(arrays: Sequence[zarr.Array[Any]], is_chunked: bool) -> None:
                 _record_source(array)
 
 
-def record_labels(array: zarr.Array[Any], labels: Sequence[Label]) -> None:
+def record_labels(
+    array: zarr.Array[Any], labels: Sequence[Label], other_axes: Sequence[tuple[zarr.Array[Any], int]]
+) -> None:
     if (opening := _get_opening(array)).path and opening.source is None:
+        opening.other_axes = other_axes
         opening.labels = [(_get_path(label.array), label) for label in labels]
 
 
@@ -108,12 +115,23 @@ def _get_path(array: zarr.Array[Any]) -> str:
     return make_client(location).get_url(array.path)
 
 
+def _has_grown(array: zarr.Array[Any], axis: int) -> bool:
+    with suppress(FileNotFoundError, IndexError, ValueError):
+        current = zarr.open_array(array.store_path, mode="r", zarr_format=array.metadata.zarr_format)
+        return current.shape[axis] > array.shape[axis]
+    return False
+
+
 def get_opened_source(array: zarr.Array[Any]) -> ZarrSource:
     """Return the recorded source of array, or else record one of its present contents."""
     if isinstance(source := (opening := _get_opening(array)).source, Exception):
         raise source
     if source is None:
-        source = make_source(array, opening_time=opening.server_time, array_count=opening.array_count)
+        # An append of xarray rewrites the variables without its dimension, so their times prove nothing.
+        is_appended = opening.server_time is not None and any(starmap(_has_grown, opening.other_axes))
+        source = make_source(
+            array, opening_time=None if is_appended else opening.server_time, array_count=opening.array_count
+        )
         check_decoding_attributes(array)
         for path, label in opening.labels:
             if not label.is_unchanged():

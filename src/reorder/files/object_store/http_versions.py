@@ -3,25 +3,26 @@
 Stored array descriptions name HttpVersions. See journal/decisions/http-validators.md.
 """
 
+import asyncio
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
+from functools import lru_cache, partial
 from itertools import product
 from math import prod
 
 import numpy as np
 
-from reorder.files.http_requests import FileSample, Validator, has_generated_time
+from reorder.files.http_requests import SAMPLE_BYTES, FileSample, Validator, has_generated_time
 from reorder.files.locations import join_key
 from reorder.files.object_store.event_loop import run_all, run_concurrently
 from reorder.files.object_store.store_client import StoreClient
 from reorder.files.zarr_layout import ZarrLayout, count_cells
 
 MAX_SAMPLED_FILE_COUNT = 256
-"""The opening samples every file of an array that has no more, and otherwise _WITNESS_COUNT of them."""
-_MAX_DATASET_SAMPLE_COUNT = 1024
-"""An equal share of this is a further limit for each array of a dataset."""
+"""Shared by the arrays of a dataset. One with more files than its share gets _WITNESS_COUNT samples."""
+_MAX_CONCURRENT_SAMPLES = 6
+"""Of all openings of a process. More connections at once overflow the backlog of a small server."""
 _WITNESS_COUNT = 8
 """So many sampled files are compared on behalf of one whose own validator proves nothing."""
 
@@ -82,9 +83,18 @@ class HttpVersions:
             return "created"
         if sample is not None and sample.has_version(validator):
             return None
-        if await self._is_rewritten(name, validator):
+        # An append of xarray rewrites the variables without its dimension, with equal bytes.
+        if not (sample and self._is_conclusive(name, sample)) and await self._is_rewritten(name, validator):
             return "modified"
         return "modified" if sample and not sample.has_bytes_of(await self.request_sample(name)) else None
+
+    def _is_conclusive(self, name: str, sample: FileSample) -> bool:
+        """Return whether sample covers its file, or the size follows the values, as with compression."""
+        shape = self.layout.get_file_shape(self.layout.find_position(name) or ())
+        is_compressed = (
+            not self.layout.is_sharded and (sample.size or 0) < prod(shape) * self.layout.dtype.itemsize
+        )
+        return sample.size is not None and (sample.size <= SAMPLE_BYTES or is_compressed)
 
     async def _is_rewritten(self, name: str, validator: Validator) -> bool:
         return validator.is_later_than(self.opening_time) and not await has_generated_time(
@@ -108,11 +118,14 @@ class HttpVersions:
         return None
 
 
+@lru_cache(maxsize=1)
+def _get_semaphore(loop: asyncio.AbstractEventLoop) -> asyncio.Semaphore:
+    return asyncio.Semaphore(_MAX_CONCURRENT_SAMPLES)
+
+
 def _choose_names(layout: ZarrLayout, array_count: int) -> list[str]:
     counts = count_cells(layout.shape, layout.file_shape)
-    if prod(counts) <= max(
-        _WITNESS_COUNT, min(MAX_SAMPLED_FILE_COUNT, _MAX_DATASET_SAMPLE_COUNT // array_count)
-    ):
+    if prod(counts) <= max(_WITNESS_COUNT, MAX_SAMPLED_FILE_COUNT // array_count):
         positions = list(product(*map(range, counts)))
     else:
         positions = np.linspace(0, np.subtract(counts, 1), _WITNESS_COUNT).astype(int).tolist()
@@ -128,7 +141,8 @@ async def record_http_versions(
     array_count: int,
 ) -> HttpVersions | None:
     """Return None if the server sends no validators. opening_time is that of an earlier opening, if any."""
-    metadata = await client.read_sample(join_key(prefix, metadata_name))
+    async with (semaphore := _get_semaphore(asyncio.get_running_loop())):
+        metadata = await client.read_sample(join_key(prefix, metadata_name))
     if metadata is None or not any(metadata.validator):
         return None
     samples: dict[str, FileSample | None] = {}
@@ -136,7 +150,8 @@ async def record_http_versions(
     async def add_sample(name: str) -> None:
         # The error recurs if the file is read.
         with suppress(Exception):
-            sample = await client.read_sample(join_key(prefix, name))
+            async with semaphore:
+                sample = await client.read_sample(join_key(prefix, name))
             if sample is None or opening_time is None or not sample.validator.is_later_than(opening_time):
                 samples[name] = sample
 

@@ -171,9 +171,15 @@ def _record_labels(lazy_variables: dict[Any, xr.Variable], dataset: Any) -> None
         for name, variable in lazy_variables.items()
         if name in dataset.xindexes and (array := find_zarr_array(variable._data)) is not None
     }
-    for variable in lazy_variables.values():
-        if (array := find_zarr_array(variable._data)) is not None:
-            record_labels(array, [labels[name] for name in variable.dims if name in labels])
+    stored = [
+        (item.dims, array)
+        for item in lazy_variables.values()
+        if (array := find_zarr_array(item._data)) is not None
+    ]
+    axes = {name: (array, axis) for dimensions, array in stored for axis, name in enumerate(dimensions)}
+    for dimensions, array in stored:
+        other_axes = [item for name, item in axes.items() if name not in dimensions]
+        record_labels(array, [labels[name] for name in dimensions if name in labels], other_axes)
 
 
 def _has_values(lazy_variable: Any, expected: xr.Variable) -> bool:
