@@ -1,5 +1,6 @@
 """A change on a server is detected before the first read of a chunk, and a mirror is no change."""
 
+import asyncio
 import os
 import shutil
 from contextlib import nullcontext
@@ -222,3 +223,16 @@ def test_variable_that_an_append_rewrites_is_unchanged(tmp_path, url, chunks):
     set_times(tmp_path / "a/t/c/0", EARLIER_TIME)
     advance_clock(tmp_path)
     xr.testing.assert_equal(opened.chunk().compute(), dataset)
+
+
+def test_opening_does_not_wait_for_slow_samples(tmp_path, url, monkeypatch):
+    async def delay_sample(client, key):
+        if "/c/" in f"/{key}":
+            await asyncio.Event().wait()
+        return await read_sample(client, key)
+
+    read_sample = HttpClient.read_sample
+    monkeypatch.setattr(HttpClient, "read_sample", delay_sample)
+    monkeypatch.setattr(http_versions, "SAMPLING_TIMEOUT_SECONDS", 0.1)
+    write_store(tmp_path / "a", 1)
+    assert ro.from_zarr(f"{url}/a/t").sum().item() == 39

@@ -21,6 +21,8 @@ from reorder.files.zarr_layout import ZarrLayout, count_cells
 
 MAX_SAMPLED_FILE_COUNT = 256
 """Shared by the arrays of a dataset. One with more files than its share gets _WITNESS_COUNT samples."""
+SAMPLING_TIMEOUT_SECONDS = 10.0
+"""On a slow server, the remaining files of an array are judged like those of a large one."""
 _MAX_CONCURRENT_SAMPLES = 6
 """Of all openings of a process. More connections at once overflow the backlog of a small server."""
 _WITNESS_COUNT = 8
@@ -155,7 +157,9 @@ async def record_http_versions(
             if sample is None or opening_time is None or not sample.validator.is_later_than(opening_time):
                 samples[name] = sample
 
-    await run_concurrently(add_sample, _choose_names(layout, array_count))
+    with suppress(TimeoutError):
+        async with asyncio.timeout(SAMPLING_TIMEOUT_SECONDS):
+            await run_concurrently(add_sample, _choose_names(layout, array_count))
     if opening_time is None:
         # The clock of the server's file system may be ahead.
         opening_time = max(
