@@ -35,11 +35,13 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Reading `simplecache::s3://` raised an event-loop error](cached-url-event-loop.md)
 - [An engine that caches its open file in globals read another file](caches-of-user-engines.md)
 - [`np.vectorize` could not be launched after a call in the client](called-vectorize.md)
+- [A drop during a repair of the cache made a read hang](cancelled-listing-of-a-cache-repair.md)
 - [A function cannot capture a pint registry (open)](captured-pint-registry.md)
 - [A function that used a sentinel of the program failed on the nodes](captured-sentinel.md)
 - [Writes to a captured memmap or text file were lost](captured-writable-files.md)
 - [A function that uses ecCodes was refused after the client had called it](cffi-type-cache.md)
 - [Two chained functions restarted executors without end](chain-restarts-executors.md)
+- [A published DataArray with a distributed coordinate was in no automatic checkpoint](checkpoint-of-a-distributed-coordinate.md)
 - [The loss of one array replaced intact names by their checkpoint](checkpoint-replaced-intact-names.md)
 - [The latest checkpoint was superseded by older values, or pruned](checkpoint-superseded-or-pruned.md)
 - [A replaced file could lose its NFSv4 access control list](chmod-rewrites-nfs4-acl.md)
@@ -518,6 +520,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [After an upgrade, an unchanged command repeats `--replace` (open)](upgrade-repeats-replacement.md)
 - [An upload's lease ended before the node had read it](upload-lease-ends-early.md)
 - [Every repetition of a broadcast was uploaded](upload-of-broadcast.md)
+- [The new validators raised after an append, and flooded a small server](validators-misjudged-appends-and-flooded-servers.md)
 - [Two statistics of a constant series were rounded](variance-of-constant-series.md)
 - [fault.arrays and recovery returned the wrong views](views-of-fault-arrays.md)
 - [A cluster on the snapshot of a volume deleted the scratch of its original](volume-snapshot-deletes-scratch.md)

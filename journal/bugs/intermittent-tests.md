@@ -4,12 +4,12 @@
 
 | Test | Cause | Change |
 | --- | --- | --- |
-| `test_run_resumes_on_fewer_nodes_after_the_wall_time` | [A bug of the product](wall-time-deadline-counts-members.md), and a wall time that included the set-up | The test lowers the limit once the loop runs |
+| `test_run_resumes_on_fewer_nodes_after_the_wall_time` | A bug of the product: `close()` counted a `publish` that had raised as an unsaved value. Also, the wall time included the set-up | The test lowers the limit once the loop runs |
 | Kills during a launch, in four files of `tests/faults` | The kill could follow the launch, and the counter was read before the client had the new view | The condition and the kill run together on the I/O thread |
 | `test_stragglers.py` | A probe assumed that no starved task gets a backup | The hung tile comes from the shard map. Further backups may win, which is weaker; `test_no_backup_for_a_computing_task_or_one_with_effects` bounds them with a scripted clock |
 | `test_periodic_checkpoint_is_written_during_a_launch` | Its 2 s included the fsyncs | 60 s. It still ends only with the manifest |
 | Two strict expected failures | A late kill, and a timeout on a slow core | A gate holds the last tile. The timeout is 900 s |
 
-- **Result:** The changed kill, straggler and expected-failure tests passed 20 times each at two workers per core, on a loaded machine.
+- **Result:** The guide's test and the changed kill, straggler and expected-failure tests passed 20 times each at two workers per core, on a loaded machine.
 - **Diagnostics:** A failed subprocess shows its last error first, and `.ci/run` runs every stage and prints all failures last. Hypothesis has fixed seeds only if `CI` is set.
 - **Review:** [The changed tests](../measurements/review-of-changed-tests-of-copies.md).
