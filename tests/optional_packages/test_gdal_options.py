@@ -4,7 +4,6 @@ import pickle
 
 import numpy as np
 import pytest
-from botocore.handlers import BUILTIN_HANDLERS
 
 import reorder as ro
 from reorder.primitives.expressions import iterate_leaves
@@ -47,11 +46,8 @@ def test_reader_has_the_options_outside_an_environment(client, tmp_path, monkeyp
 
 
 @pytest.mark.filterwarnings("ignore:Dataset has no geotransform")
-def test_an_iterator_may_keep_a_raster_open_but_not_change_an_option(client, tmp_path, monkeypatch):
-    # rasterio can use botocore, to which an import of moto adds a handler that cannot be sent.
-    handlers = [item for item in BUILTIN_HANDLERS if not type(item[1]).__module__.startswith("moto")]
-    monkeypatch.setattr("botocore.handlers.BUILTIN_HANDLERS", handlers)
-
+@pytest.mark.usefixtures("remove_moto_handlers")
+def test_an_iterator_may_keep_a_raster_open_but_not_change_an_option(client, tmp_path):
     def generate_paths(open_context):
         with open_context():
             yield path
