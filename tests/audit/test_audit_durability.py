@@ -232,6 +232,18 @@ def test_value_of_files_alone_that_replaces_a_durable_array_is_stored(cluster, t
         np.testing.assert_array_equal(state, update(np.full(1000, 5.0)))
 
 
+def test_opened_replacement_is_stored_beside_a_new_array_of_its_shape(cluster, tmp_path):
+    zarr.create_array(tmp_path / "day", data=np.ones(1000))
+    with ro.connect(cluster) as client:
+        state = ro.asarray(np.arange(1000.0))
+        client.sync(durable=True)
+        state = ro.from_zarr(tmp_path / "day")
+        weights = ro.asarray(np.arange(1000.0))
+        client.sync()
+        shutil.rmtree(tmp_path / "day")
+        assert (float(state.sum()), float(weights[1])) == (1000, 1)
+
+
 def test_replacement_of_the_same_shape_that_does_not_fit_keeps_the_snapshot(tmp_path):
     options = {"executors_per_node": 1, "disk_limit": "12MiB", "data_directory": tmp_path / "data"}
     with ro.LocalCluster(2, "256MiB", **options) as cluster, ro.connect(cluster) as client:

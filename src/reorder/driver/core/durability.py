@@ -151,7 +151,7 @@ class Snapshot:
             is_unmatched = key in lost_keys or lost_counts[expression.shape] > new_counts[expression.shape]
             is_update = is_unmatched and expression.shape in self._stored_shapes
             if not _is_file_result(value):
-                if is_unmatched:
+                if key in lost_keys or expression.shape in lost_counts:
                     replacements.possible[key] = value
             elif reads_scratch(expression) or (is_update and get_nbytes(expression) > free_bytes):
                 replacements.blocking[key] = value
