@@ -96,3 +96,21 @@ def test_automatic_checkpoint_has_a_data_array_with_a_distributed_coordinate(tmp
         client.publish("tas", xr.DataArray(ro.ones(6, chunks=2), {"lat": ("x", ro.arange(6, chunks=2))}, "x"))
     with connect_to_new_cluster(tmp_path) as client:
         np.testing.assert_array_equal(client.get_published("tas").lat, np.arange(6))
+
+
+def test_large_variable_keeps_the_metadata_of_its_dtype(writer):  # noqa: F811
+    dtype = np.dtype("u1", metadata={"enum": {"land": 0, "sea": 1}})
+    writer.publish("surface", xr.DataArray(np.ones(400_000, dtype)))
+    assert writer.get_published("surface").dtype.metadata == dtype.metadata
+
+
+@pytest.mark.long
+def test_cluster_with_less_capacity_than_the_variables_resumes_them(tmp_path):
+    options = {"executors_per_node": 1, "disk_limit": "1MiB", "checkpoint": tmp_path}
+    result = xr.DataArray(np.ones((8, 1000, 1000)))
+    with ro.LocalCluster(2, "512MiB", **options) as cluster, ro.connect(cluster) as client:
+        client.publish("result", result)
+        client.publish("state", ro.arange(5))
+    with ro.LocalCluster(2, "128MiB", **options) as cluster, ro.connect(cluster) as client:
+        np.testing.assert_array_equal(client.get_published("state"), np.arange(5))
+        xr.testing.assert_identical(client.get_published("result"), result)
