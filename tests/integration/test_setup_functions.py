@@ -6,6 +6,7 @@ import os
 import re
 import sqlite3
 import statistics
+import string
 import textwrap
 import time
 from pathlib import Path
@@ -390,3 +391,18 @@ def test_unsendable_variable_of_a_setup_raises_only_if_a_task_uses_it(client, de
     assert ro.map(lambda value: os.fspath(value), ["a"]) == ["a"]
     with pytest.raises(RuntimeError, match="'OFFSETS' in code of a setup"):
         ro.map(module.read_value, [5])
+
+
+def test_subclass_that_a_setup_assigns_in_place_of_its_base_is_applied_once(client, monkeypatch):
+    def replace_template_class():
+        base = string.Template
+
+        class MarkedTemplate(base):
+            def substitute(self, **values):
+                return base.substitute(self, **values) + "!"
+
+        string.Template = MarkedTemplate
+
+    monkeypatch.setattr(string, "Template", string.Template)
+    client.register_setup(replace_template_class)
+    assert ro.map(lambda text: string.Template(text).substitute(), ["a"]) == ["a!"]
