@@ -51,11 +51,17 @@ def test_indexers_of_a_scattered_group_select_its_steps(field, label):
 
 @pytest.mark.parametrize(
     "derive",
-    [lambda group: group * 2, lambda group: group[::-1], lambda group: group.sum("time", skipna=False)],
+    [
+        lambda group: group * 2,
+        lambda group: group[::-1],
+        lambda group: group[:, ::-1],
+        lambda group: group[:, 2:],
+        lambda group: group.sum("time", skipna=False),
+    ],
 )
 def test_indexers_of_a_derived_argument_cover_the_group(field, derive):
     fault = catch_map_fault(field.resample(time="YS"), lambda group: check_group(derive(group)))
-    assert fault.indexers == {"time": slice(24, 36), "x": slice(2, 4)}
+    assert fault.indexers == {"time": slice(24, 36), "x": slice(0, 4)}
 
 
 def test_indexers_pass_through_nested_groups(field):
@@ -75,3 +81,9 @@ def test_function_that_catches_the_error_gets_the_indexers_of_its_group(field):
         return check_group(group)
 
     assert (field.resample(time="YS").map(repair_group) == 1).all()
+
+
+@pytest.mark.parametrize("keyword", ["original", "grouped"])
+def test_map_passes_a_keyword_that_is_named_like_a_parameter_of_the_patch(field, keyword):
+    result = field.resample(time="YS").map(lambda group, **values: group - values[keyword], **{keyword: 1})
+    np.testing.assert_array_equal(result, field.values - 1)

@@ -45,6 +45,9 @@ class GroupScope:
         # An argument that the function has derived may have moved its elements, so it gets the whole group.
         if keys.issuperset(map(get_structure_key, argument.expressions)):
             indices = indices[indexers.get(self.dimension, slice(None))]
+        else:
+            sizes = self.grouped.sizes
+            indexers.update({name: slice(0, sizes[name]) for name in indexers if name in sizes})
         is_contiguous = len(indices) and (np.diff(indices) == 1).all()
         indexers[self.dimension] = slice(int(indices[0]), int(indices[-1]) + 1) if is_contiguous else indices
 

@@ -41,7 +41,9 @@ def _describe_object(data: Any) -> IndexedObject:
     return IndexedObject(dict(data.sizes), [item.expression for item in list_passed_arrays(data)])
 
 
-def map_groups(original: Original, grouped: Any, func: Callable[..., Any], *args: Any, **options: Any) -> Any:
+def map_groups(
+    original: Original, grouped: Any, /, func: Callable[..., Any], *args: Any, **options: Any
+) -> Any:
     """Call func in a GroupScope. A stacked dimension is not one of the object, so its indexers raise."""
     data, dimension = grouped._original_obj, grouped._group_dim
     if dimension not in data.dims or not objects.is_distributed(data):
