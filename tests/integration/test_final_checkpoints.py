@@ -205,9 +205,11 @@ def test_standby_is_restarted_and_writes_for_a_killed_owner(tmp_path):
 import os, signal, sys, time, reorder as ro
 cluster = ro.LocalCluster(1, "256MiB", executors_per_node=1, checkpoint=sys.argv[1])
 client = ro.connect(cluster){PUBLICATIONS}
-(process := (writer := cluster._standby_writer)._process).kill()
-while writer._process is process:
-    time.sleep(0.01)
+sys.modules["reorder.deploy.checkpointing"].RESTART_INTERVAL = 3600
+for _ in range(2):
+    (process := (writer := cluster._standby_writer)._process).kill()
+    while writer._process is process:
+        time.sleep(0.01)
 with writer._process_lock:
     print(cluster.launcher.pid, flush=True)
     os.kill(os.getpid(), signal.SIGKILL)
