@@ -82,6 +82,7 @@ _SERVER_CELL_LIMITS = CellLimits(1 << 8, 1 << 24)
 PRIVATE_ATTRIBUTES = [
     "xarray.backends:CachingFileManager._args",
     "xarray.backends:CachingFileManager._kwargs",
+    "xarray.backends:CachingFileManager._manager_id",
     "xarray.backends:CachingFileManager._mode",
     "xarray.backends:CachingFileManager._opener",
     "xarray.backends:NetCDF4DataStore._group",
