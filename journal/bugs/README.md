@@ -460,6 +460,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [`recover_variables()` returned the value of an earlier cell](stale-variable-names-after-stop.md)
 - [A withheld drop kept a stale value](stale-withheld-array.md)
 - [A stalled coordinator disk hung every commit](stalled-coordinator-disk.md)
+- [No process wrote the final checkpoint while a killed standby waited for its restart](standby-restart-delay.md)
 - [A node cannot start on a file system without a free block](start-without-free-block.md)
 - [Tasks applied a setup's wrapper twice, and its registered functions kept old globals](state-after-setup.md)
 - [A discarded task left state in its executor](state-of-discarded-tasks.md)

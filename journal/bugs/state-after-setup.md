@@ -11,7 +11,7 @@ code has its own copy of the user's modules, which nothing updated.
 **Fix.** [The decision](../decisions/setup-functions.md#what-changes-after-a-setup).
 
 **Failed attempts.** The first version kept the cached pickles of functions, which still named the original plainly. It also never sent
-what a setup had assigned, which gave three new wrong values. A function in a registry, which no launch can reach, still keeps the changes of tasks.
+what a setup had assigned, which gave three new wrong values. A subclass that replaces its own base is still not sent: the name of the base would resolve to the executor's subclass. A function in a registry, which no launch can reach, still keeps the changes of tasks.
 
 **Cost.** Two copies of the installed namespaces for each registration, and a digest of each small variable of a setup for each launch.
 
