@@ -8,6 +8,8 @@
 | Kills during a launch, in four files of `tests/faults` | The kill could follow the launch, and the counter was read before the client had the new view | The condition and the kill run together on the I/O thread |
 | `test_stragglers.py` | A probe assumed that no starved task gets a backup | The hung tile comes from the shard map. Further backups may win, which is weaker; `test_no_backup_for_a_computing_task_or_one_with_effects` bounds them with a scripted clock |
 | `test_periodic_checkpoint_is_written_during_a_launch` | Its 2 s included the fsyncs | 60 s. It still ends only with the manifest |
+| `test_checkpoint_beside_a_block_delays_no_read_until_the_deadline` | The next name was saved before the deadline, so nothing had to be cancelled. Inferred: the write in progress had included it | The test waits for that write, and checks that the name is unsaved |
+| `test_death_of_a_scratch_reader_is_no_error` | An executor exited while the test listed its children | The listing omits it |
 | Two strict expected failures | A late kill, and a timeout on a slow core | A gate holds the last tile. The timeout is 900 s |
 
 - **Result:** The guide's test and the changed kill, straggler and expected-failure tests passed 20 times each at two workers per core, on a loaded machine.

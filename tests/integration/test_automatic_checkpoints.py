@@ -140,14 +140,19 @@ def test_checkpoint_beside_a_block_delays_no_read_until_the_deadline(tmp_path, m
             assert not job.done()
         finally:
             job.cancel()
-        client._checkpointer._due_time = inf
+        with client._checkpointer._write_lock:  # The write in progress would include the next name.
+            client._checkpointer._due_time = inf
         client.publish("third", x + 2)
+        assert list_latest_names(tmp_path) == ["first", "second"]
         with ro.deferred(wait=False) as job:
             _endless = ro.map_blocks(lambda tile: time.sleep(600), x, dtype=x.dtype)
-        set_deadline(monkeypatch, lambda *_: time.time() + 5)
-        wait_until(lambda: list_latest_names(tmp_path) == ["first", "second", "third"])
-        with pytest.raises(ro.ClusterError, match="wall time is near"):
-            job.result(timeout=20)
+        try:
+            set_deadline(monkeypatch, lambda *_: time.time() + 5)
+            wait_until(lambda: list_latest_names(tmp_path) == ["first", "second", "third"])
+            with pytest.raises(ro.ClusterError, match="wall time is near"):
+                job.result(timeout=20)
+        finally:
+            job.cancel()
         assert int(x.sum()) == 6
 
 

@@ -1,6 +1,7 @@
 """Scratch on an object store."""
 
 import pickle
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -57,8 +58,11 @@ def series(cluster, options, url, tmp_path):
 
 
 def list_scratch_readers(cluster):
-    executors = [child for pid in cluster.node_pids for child in psutil.Process(pid).children()]
-    return [child for executor in executors for child in executor.children()]
+    readers = []
+    for executor in (child for pid in cluster.node_pids for child in psutil.Process(pid).children()):
+        with suppress(psutil.NoSuchProcess):  # An executor of the previous client may be exiting.
+            readers += executor.children()
+    return readers
 
 
 def test_function_reads_scratch_in_its_own_confined_task(series, cluster, monkeypatch):
