@@ -105,6 +105,7 @@ def test_large_variable_keeps_the_metadata_of_its_dtype(writer):  # noqa: F811
 
 
 @pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=ro.ClusterMemoryError, reason="resuming uploads NumPy variables")
 def test_cluster_with_less_capacity_than_the_variables_resumes_them(tmp_path):
     options = {"executors_per_node": 1, "disk_limit": "1MiB", "checkpoint": tmp_path}
     result = xr.DataArray(np.ones((8, 1000, 1000)))

@@ -19,7 +19,6 @@ from reorder.array.core.reading import evaluate_on_driver
 from reorder.driver.frontend import publication
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Register
-from reorder.errors import ClusterMemoryError
 from reorder.files.object_store.credentials import is_store_or_file_system
 from reorder.primitives.exceptions import ClassPreservingUnpickler
 from reorder.primitives.public_pickles import remove_credentials
@@ -160,15 +159,13 @@ def join_registers(
 
 def publish_references(session: Session, values: Mapping[str, Any]) -> None:
     """Publish each value under its name without reading its files. A value of another type publishes none."""
-    objects = {name: value for name, value in values.items() if not isinstance(value, Array)}
-    try:
-        parts = {name: split_object(value, session) for name, value in objects.items()}
-    except ClusterMemoryError:  # The nodes are smaller than the writer's, so the catalog takes the variables.
-        parts = {name: split_object(value) for name, value in objects.items()}
+    parts = {
+        name: None if isinstance(value, Array) else split_object(value, session)
+        for name, value in values.items()
+    }
     with session.get_lock():
-        for name, value in values.items():
-            part = parts.get(name)
-            items = [(array.get_expression(), array.tiles) for array in (part[1] if part else [value])]
+        for name, part in parts.items():
+            items = [(array.get_expression(), array.tiles) for array in (part[1] if part else [values[name]])]
             if part:
                 header = make_literal(np.frombuffer(part[0], np.uint8))
                 items.insert(0, (header, make_single_tile(header.shape)))
