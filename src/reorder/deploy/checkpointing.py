@@ -33,7 +33,7 @@ WRITE_FAILURE_STATUS = 3
 """The exit status of the standby process if the final checkpoint was not written."""
 STANDBY_DIRECTORY_NAME = "checkpoint-standby"
 RESTART_INTERVAL = 5.0
-"""Between two starts of a standby process that fails by itself. A killed one is replaced at once."""
+"""Between two starts of a standby process that exits with an error. After a signal it is replaced at once."""
 MAX_FINAL_RESTARTS = 2
 
 
@@ -138,8 +138,7 @@ class StandbyWriter:
                 has_reported = self._process.returncode in (0, WRITE_FAILURE_STATUS)
                 if has_reported or final_restart_count > MAX_FINAL_RESTARTS:
                     return
-                is_killed = self._process.returncode in (-signal.SIGKILL, -signal.SIGTERM)
-                if not is_killed or self._process is previous_process:
+                if self._process.returncode > 0 or self._process is previous_process:
                     self._is_closing.wait(max(0.0, start_time + RESTART_INTERVAL - time.monotonic()))
                 previous_process = self._process
                 with self._process_lock, suppress(OSError):  # The next iteration tries again.
