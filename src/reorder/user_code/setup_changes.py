@@ -3,6 +3,7 @@
 See journal/decisions/setup-functions.md.
 """
 
+import sys
 from contextlib import suppress
 from types import CellType
 from typing import Any, NamedTuple
@@ -39,9 +40,12 @@ def _is_sendable(value: object) -> bool:
     return False
 
 
-def _replaces_own_base(name: Any, value: object) -> bool:
+def _replaces_own_base(value: object) -> bool:
     """A pickle refers to the base by name, which in an executor is the subclass of that executor's setup."""
-    return isinstance(value, type) and any(base.__name__ == name for base in value.__mro__[1:])
+    return isinstance(value, type) and any(
+        getattr(sys.modules.get(base.__module__), base.__qualname__, None) is value
+        for base in value.__mro__[1:]
+    )
 
 
 class SetupRecord(NamedTuple):
@@ -84,7 +88,7 @@ def list_later_changes(patches: list[Patch], setups: Setups) -> list[tuple[Any, 
     for path, name, value in merge_replacements(setups):
         owner, current = resolve_path(path), resolve_path((*path, name))
         others = [item for item in changes if item[1] != name or resolve_path(item[0]) is not owner]
-        is_reached = len(others) < len(changes) and not _replaces_own_base(name, value)
+        is_reached = len(others) < len(changes) and not _replaces_own_base(value)
         is_sent = current is not value or (is_reached and _is_sendable(value))
         changes = [*others, (path, name, current)] if is_sent else others
     records = filter(None, map(setup_records.get, setups))
