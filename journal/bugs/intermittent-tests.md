@@ -10,6 +10,7 @@
 | `test_periodic_checkpoint_is_written_during_a_launch` | Its 2 s included the fsyncs | 60 s. It still ends only with the manifest |
 | `test_checkpoint_beside_a_block_delays_no_read_until_the_deadline` | The next name was saved before the deadline, so nothing had to be cancelled. Inferred: the write in progress had included it | The test waits for that write, and checks that the name is unsaved |
 | `test_death_of_a_scratch_reader_is_no_error` | An executor exited while the test listed its children | The listing omits it |
+| `test_suspended_writer_raises_after_a_reader_has_undone_its_plan` | moto answers 500 if an upload is aborted while its completion is in progress: 1 of 96 runs | The fixture gives S3's `NoSuchUpload` for that request too |
 | Two strict expected failures | A late kill, and a timeout on a slow core | A gate holds the last tile. The timeout is 900 s |
 
 - **Result:** The guide's test and the changed kill, straggler and expected-failure tests passed 20 times each at two workers per core, on a loaded machine.

@@ -2,6 +2,7 @@
 
 import itertools
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 
 import pytest
@@ -56,7 +57,12 @@ def expire_uploads(url, options, monkeypatch):
     async def call_unless_aborted(file_system, method, *args, **request):
         if request.get("UploadId") in aborted_ids:
             raise FileNotFoundError("NoSuchUpload")
-        response = await call_service(file_system, method, *args, **request)
+        try:
+            response = await call_service(file_system, method, *args, **request)
+        except OSError:
+            if request.get("UploadId") in aborted_ids:  # It has expired while this request was in progress.
+                raise FileNotFoundError("NoSuchUpload") from None
+            raise
         if method in ("abort_multipart_upload", "complete_multipart_upload"):
             aborted_ids.add(request["UploadId"])
         return response
@@ -65,7 +71,8 @@ def expire_uploads(url, options, monkeypatch):
         for item in list_uploads(url, options):
             aborted_ids.add(item["UploadId"])
             request = {"Bucket": "bucket", "Key": item["Key"], "UploadId": item["UploadId"]}
-            s3fs.S3FileSystem(**options).call_s3("abort_multipart_upload", **request)
+            with suppress(FileNotFoundError):  # A request in progress may have completed it.
+                s3fs.S3FileSystem(**options).call_s3("abort_multipart_upload", **request)
 
     monkeypatch.setattr(s3fs.S3FileSystem, "_call_s3", call_unless_aborted)
     return expire_uploads
