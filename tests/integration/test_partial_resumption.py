@@ -1,4 +1,4 @@
-"""A connect that lacks the capacity to resume leaves no names that later count as newly published."""
+"""A connect that ends while it resumes a checkpoint leaves no names that later count as newly published."""
 
 from contextlib import suppress
 
@@ -7,29 +7,58 @@ import pytest
 import xarray as xr
 
 import reorder as ro
+from reorder.driver.frontend.session import Session
+from reorder.files.object_store.block_store import open_block_store
+from reorder.xarray.checkpoint_series import CheckpointSeries
+from reorder.xarray.checkpoints import publish_checkpoint
+from tests.checkpoint_support import read_saved_arrays
+from tests.integration.test_automatic_checkpoints import connect_to_new_cluster, start_cluster
+
+
+def interrupt_after_commit(patch):
+    def sync_and_interrupt(session):
+        sync(session)
+        raise KeyboardInterrupt
+
+    sync = Session.sync
+    patch.setattr(Session, "sync", sync_and_interrupt)
+
+
+def interrupt_before_record(patch):
+    def raise_interrupt(series):
+        raise KeyboardInterrupt
+
+    patch.setattr(CheckpointSeries, "save_record", raise_interrupt)
 
 
 @pytest.mark.long
-def test_failed_resumption_does_not_supersede_a_later_checkpoint(tmp_path):
-    def start_cluster(memory_limit, data_directory=None):
-        options = {"executors_per_node": 1, "disk_limit": "1MiB", "checkpoint": tmp_path / "checkpoint"}
-        return ro.LocalCluster(1, memory_limit, data_directory=data_directory, **options)
-
-    generator = np.random.default_rng(0)
-    with start_cluster("1GiB") as cluster, ro.connect(cluster) as client:
+@pytest.mark.parametrize("inject_interrupt", [interrupt_after_commit, interrupt_before_record])
+def test_interrupted_resumption_does_not_supersede_a_later_checkpoint(
+    tmp_path, monkeypatch, inject_interrupt
+):
+    url = tmp_path / "checkpoint"
+    with connect_to_new_cluster(url, nodes=1) as client:
         client.publish("counts", ro.arange(3))
-        for index in range(5):  # Together they exceed MAX_BINDING_BYTES.
-            client.publish(f"result{index}", xr.DataArray(generator.random(4_000_000)))
-    with (
-        suppress(ro.ClusterError),
-        start_cluster("64MiB", tmp_path / "data") as cluster,
-        pytest.raises(ro.ClusterMemoryError),
-    ):
-        ro.connect(cluster)
-    with start_cluster("1GiB") as cluster, ro.connect(cluster) as client:
-        client.publish("counts", client.get_published("counts") + 100)
-    with start_cluster("1GiB", tmp_path / "data") as cluster, ro.connect(cluster) as client:
-        resumed_counts = client.get_published("counts").compute().tolist()
-    with start_cluster("1GiB") as cluster, ro.connect(cluster) as client:
-        latest_counts = client.get_published("counts").compute().tolist()
-    assert (resumed_counts, latest_counts) == ([100, 101, 102], [100, 101, 102])
+        client.publish("obsolete", xr.DataArray(np.ones(100_000)))
+    with start_cluster(url, nodes=1) as cluster:
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            inject_interrupt(patch)
+            ro.connect(cluster)
+        with connect_to_new_cluster(url, nodes=1) as client:
+            client.publish("counts", client.get_published("counts") + 100)
+            client.unpublish("obsolete")
+        with ro.connect(cluster) as client:
+            assert client.get_published("counts").compute().tolist() == [100, 101, 102]
+            client.publish("step", ro.arange(1))
+    saved_values = {name: values.tolist() for name, values in read_saved_arrays(url).items()}
+    assert saved_values == {"counts": [100, 101, 102], "step": [0]}
+
+
+def test_names_of_a_checkpoint_are_published_in_one_commit(tmp_path, monkeypatch):
+    with ro.LocalCluster(1, "256MiB", executors_per_node=1) as cluster, ro.connect(cluster) as client:
+        client.checkpoint(tmp_path, {"first": ro.arange(3), "second": xr.DataArray(np.ones(100_000))})
+        with monkeypatch.context() as patch, suppress(KeyboardInterrupt):
+            interrupt_after_commit(patch)
+            publish_checkpoint(client.session, open_block_store(tmp_path), "cluster")
+        with ro.connect(cluster, read_only=True) as reader:
+            assert reader.get_published_names() == ["first", "second"]

@@ -5,9 +5,17 @@ import pytest
 import xarray as xr
 
 import reorder as ro
+from reorder.files.object_store.block_store import open_block_store
+from reorder.primitives.expressions import Source
 from reorder.protocol import link
+from reorder.xarray.checkpoint_resumption import list_published_names
+from reorder.xarray.checkpoints import publish_checkpoint
 from tests.faults.test_refill import kill_holders
-from tests.integration.test_automatic_checkpoints import connect_to_new_cluster, start_cluster
+from tests.integration.test_automatic_checkpoints import (
+    connect_to_new_cluster,
+    list_latest_names,
+    start_cluster,
+)
 from tests.integration.test_read_only_client import pulls, reader, writer  # noqa: F401
 
 VALUES = np.random.default_rng(0).random((4, 200, 300))
@@ -98,14 +106,69 @@ def test_automatic_checkpoint_has_a_data_array_with_a_distributed_coordinate(tmp
         np.testing.assert_array_equal(client.get_published("tas").lat, np.arange(6))
 
 
-def test_large_variable_keeps_the_metadata_of_its_dtype(writer):  # noqa: F811
-    dtype = np.dtype("u1", metadata={"enum": {"land": 0, "sea": 1}})
-    writer.publish("surface", xr.DataArray(np.ones(400_000, dtype)))
-    assert writer.get_published("surface").dtype.metadata == dtype.metadata
+def describe_metadata(dtype):
+    fields = {name: describe_metadata(dtype[name].base) for name in dtype.names or ()}
+    return dtype, dtype.metadata, fields
+
+
+def make_annotated_dataset(length):
+    enum = np.dtype("u1", metadata={"enum": {"land": 0, "sea": 1}})
+    record = np.dtype(
+        [("kind", enum), ("pair", enum, 2), ("nested", [("kind", enum)]), ("depth", "f8")], True
+    )
+    dtypes = {"enum": enum, "record": record, "both": np.dtype(record, metadata={"version": 2})}
+    generator = np.random.default_rng(0)
+    variables = {
+        name: ("x", generator.integers(0, 64, length * dtype.itemsize, "u1").view(dtype))
+        for name, dtype in dtypes.items()
+    }
+    labels = np.array(["a", "b"], np.dtype(object, metadata={"element_type": str}))
+    return xr.Dataset(variables | {"labels": ("y", labels)})
+
+
+def assert_equal_metadata(actual, expected):
+    for name, variable in expected.variables.items():
+        assert describe_metadata(actual[name].dtype) == describe_metadata(variable.dtype)
+        assert describe_metadata(actual[name].values.dtype) == describe_metadata(variable.dtype)
+        np.testing.assert_array_equal(actual[name].values, variable.values)
+
+
+@pytest.mark.usefixtures("small_catalog")
+def test_large_variable_keeps_the_metadata_of_its_dtype(writer, reader):  # noqa: F811
+    writer.publish("surface", expected := make_annotated_dataset(2_000_000))
+    assert_equal_metadata(writer.get_published("surface"), expected)
+    assert_equal_metadata(reader.get_published("surface")[["enum"]], expected[["enum"]])
+    assert_equal_metadata(reader.get_published("surface").isel(x=slice(5)), expected.isel(x=slice(5)))
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=ro.ClusterMemoryError, reason="resuming uploads NumPy variables")
+def test_resumed_variables_keep_the_metadata_of_their_dtypes(tmp_path):
+    datasets = {f"surface{length}": make_annotated_dataset(length) for length in (4, 5000, 300_000)}
+    with connect_to_new_cluster(tmp_path, nodes=1) as client:
+        for name, dataset in datasets.items():
+            client.publish(name, dataset)
+    with connect_to_new_cluster(tmp_path, nodes=1) as client:
+        client.publish("step", ro.arange(3))  # The next checkpoint shares the resumed variables.
+        assert list_latest_names(tmp_path) == sorted([*datasets, "step"])
+        for name, dataset in datasets.items():
+            assert_equal_metadata(client.get_published(name), dataset)
+            assert_equal_metadata(ro.restore(tmp_path)[name], dataset)
+
+
+def test_each_large_variable_of_a_tree_is_published_as_a_reference(writer, tmp_path):  # noqa: F811
+    dataset = make_dataset().assign_attrs(weights=VALUES[0].copy())
+    values = {"tree": xr.DataTree.from_dict({"run": dataset}), "array": dataset.tas}
+    writer.checkpoint(tmp_path, values)
+    publish_checkpoint(writer.session, open_block_store(tmp_path), "cluster")
+    names = list_published_names(writer.session)
+    for name, variable_count in {"tree": 5, "array": 2}.items():
+        expression_types = [type(value.expression) for value in names.list_values([name])]
+        assert expression_types[1:] == [Source] * variable_count
+    assert_numpy_variables(writer.get_published("tree")["run"].to_dataset(), dataset)
+    assert_numpy_variables(writer.get_published("array").to_dataset(), dataset.tas.to_dataset())
+
+
+@pytest.mark.long
 def test_cluster_with_less_capacity_than_the_variables_resumes_them(tmp_path):
     options = {"executors_per_node": 1, "disk_limit": "1MiB", "checkpoint": tmp_path}
     result = xr.DataArray(np.ones((8, 1000, 1000)))

@@ -44,7 +44,7 @@ class ReadOnlyClient:
         # Imported here because nodes and executors import this module, and do not need xarray.
         wrap_array = importlib.import_module("reorder.xarray.compat.published_arrays").wrap_array
         join_object = importlib.import_module("reorder.xarray.publishing").join_object
-        return join_object(evaluate_on_driver(values.expressions[0]).tobytes(), list(map(wrap_array, arrays)))
+        return join_object(evaluate_on_driver(values.expressions[0]).tobytes(), arrays, wrap_array)
 
     def close(self) -> None:
         self._downloader.is_closed = True

@@ -35,8 +35,8 @@ from reorder.protocol.coordination import ORIGINAL_HISTORY_ID
 from reorder.protocol.grid import is_empty_region, make_full_region, split_region
 from reorder.transport.credentials import ConnectionInfo
 from reorder.xarray.checkpoint_series import CheckpointSeries, CommittedNames, make_cluster_id, select_names
-from reorder.xarray.checkpoint_values import ValueEncoder, iterate_array_keys, iterate_refillable_keys
-from reorder.xarray.checkpoints import publish_checkpoint, record_latest_checkpoint
+from reorder.xarray.checkpoint_values import ValueEncoder, iterate_refillable_keys
+from reorder.xarray.checkpoints import list_resumed_names, publish_checkpoint, record_latest_checkpoint
 
 _logger = logging.getLogger("reorder.checkpoint")
 
@@ -103,6 +103,9 @@ def _resume_names(
     automatic_number = find_automatic_number(store, catalog)
     if (number := automatic_number or max(catalog.checkpoint_numbers, default=None)) is None:
         return record
+    # A connect that ended between its commit and its record has left them, and number may be a later one.
+    for name in list_resumed_names(session, cluster_id):
+        session.unpublish(name)
     own_digests = list_published_names(session).digests
     checkpoint = publish_checkpoint(session, store, cluster_id, number, lambda name: name not in own_digests)
     record_latest_checkpoint(session, store, checkpoint)
@@ -156,7 +159,7 @@ def resume_lost_name(session: Session, series: CheckpointSeries, name: str) -> N
     store = series.store
     try:
         manifest = read_manifest(store, record.number)
-        entries = [manifest.arrays[key] for key in iterate_array_keys(manifest.values[name], None)]
+        entries = [manifest.arrays[key] for key in iterate_refillable_keys(manifest.values[name])]
         check_objects_exist(store, [item for entry in entries for item in list_object_ids(store, entry)])
     except CorruptSourceError as error:  # The holders of the blocks may still return.
         _logger.warning("The published name %r cannot be resumed: %s", name, error)

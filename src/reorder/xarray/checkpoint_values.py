@@ -30,7 +30,7 @@ from reorder.array.core.lowering import upload_array
 from reorder.driver.frontend.session import Session
 from reorder.protocol.grid import Grid, decode_chunks
 from reorder.protocol.version import decode_dtype, encode_dtype
-from reorder.xarray.publishing import UploadedArray, prepare_object
+from reorder.xarray.publishing import UploadedArray, has_metadata, mark_upload, prepare_object
 from reorder.xarray.stored_objects import create_data_array, create_dataset, create_tree, reduce_object
 
 MAX_INLINE_BYTES = 4096
@@ -38,6 +38,8 @@ MAX_INLINE_BYTES = 4096
 
 _CFTIME_FIELDS = ("year", "month", "day", "hour", "minute", "second", "microsecond")
 _BUILTIN_TYPES = {kind.__name__: kind for kind in (bool, bytes, complex, float, int, object, str)}
+_REFERENCE_TAG = "numpy_reference"
+"""No stored document has it."""
 _XARRAY_TAGS: dict[Any, str] = {
     create_data_array: "DataArray",
     create_dataset: "Dataset",
@@ -86,6 +88,15 @@ def _make_dtype(code: str, metadata: Any) -> np.dtype[Any]:
     return np.dtype(decode_dtype(code), metadata=metadata) if metadata else decode_dtype(code)
 
 
+def _make_structured_dtype(description: Any, is_aligned: bool, metadata: Any) -> np.dtype[Any]:
+    dtype: np.dtype[Any] = np.dtype(description, is_aligned)
+    return np.dtype(dtype, metadata=metadata) if metadata else dtype
+
+
+def _view_values(values: NDArray[Any] | UploadedArray, dtype: np.dtype[Any]) -> NDArray[Any] | UploadedArray:
+    return mark_upload(values, dtype) if isinstance(values, Array) else values.view(dtype)
+
+
 def _make_pandas_index(values: Any, name: Any, frequency: str | None) -> Any:
     index = pd.Index(values, values.dtype, name=name, tupleize_cols=False)
     if frequency is not None:
@@ -129,6 +140,8 @@ _CONSTRUCTORS: dict[str, Callable[..., Any]] = {
     ),
     "timedelta": datetime.timedelta,
     "dtype": _make_dtype,
+    "structured_dtype": _make_structured_dtype,
+    "array_view": _view_values,
     "scalar": lambda values: values[()],
     "inline_array": lambda code, shape, data: np.ndarray(shape, decode_dtype(code), bytearray(data)),
     "masked_array": lambda data, mask, fill_value: np.ma.MaskedArray(data, mask, fill_value=fill_value),
@@ -201,9 +214,25 @@ def _describe_standard_value(value: Any) -> tuple[Any, ...] | None:
     return ("numcodecs", value.get_config()) if isinstance(value, numcodecs.abc.Codec) else None
 
 
+def _describe_dtype(dtype: np.dtype[Any]) -> tuple[Any, ...]:
+    metadata = dtype.metadata and dict(dtype.metadata)
+    fields: dict[str, Any] = dict(dtype.fields or {})
+    if not any(has_metadata(item[0]) for item in fields.values()):
+        return "dtype", encode_dtype(dtype), metadata
+    items: list[Any] = [(*fields[name], None) for name in dtype.names or ()]
+    description = {
+        "names": dtype.names,
+        "formats": [item[0].subdtype or item[0] for item in items],
+        "offsets": [item[1] for item in items],
+        "titles": [item[2] for item in items],
+        "itemsize": dtype.itemsize,
+    }
+    return "structured_dtype", description, dtype.isalignedstruct, metadata
+
+
 def _describe_numpy_value(value: Any) -> tuple[Any, ...] | None:
     if isinstance(value, np.dtype):
-        return "dtype", encode_dtype(value), value.metadata and dict(value.metadata)
+        return _describe_dtype(value)
     if isinstance(value, np.generic):
         return "scalar", np.asarray(value)
     if isinstance(value, np.ma.MaskedArray):
@@ -314,7 +343,16 @@ class ValueEncoder:
             items = [(key, item, f"{path}/{key}") for key, item in value.items()]
             return ["dict", *[self.encode_value(part, path) for *pair, path in items for part in pair]]
         if isinstance(value, UploadedArray):
-            return ["numpy_array", self._add_array(value, path)]
+            return self._add_metadata(["numpy_array", self._add_array(value, path)], value.numpy_dtype, path)
+        if type(value) is np.ndarray:
+            return self._add_metadata(self._encode_compound_value(value, path), value.dtype, path)
+        return self._encode_compound_value(value, path)
+
+    def _add_metadata(self, document: Any, dtype: np.dtype[Any], path: str) -> Any:
+        """The dtype code in the document of an array has no metadata."""
+        return ["array_view", document, self.encode_value(dtype, path)] if has_metadata(dtype) else document
+
+    def _encode_compound_value(self, value: Any, path: str) -> Any:
         if isinstance(value, Array) and not value.dtype.hasobject:
             return ["array", self._add_array(value, path), value.tiles]
         if description := self._describe_value(value, path):
@@ -359,14 +397,14 @@ class ValueEncoder:
         return self._keys[id(array)]
 
 
-def iterate_array_keys(document: Any, read_array: Callable[[str], NDArray[Any]] | None) -> Iterator[str]:
-    """Yield the keys that document refers to, in order. Without read_array, those of distributed arrays."""
+def iterate_array_keys(document: Any, read_array: Callable[[str], NDArray[Any]]) -> Iterator[str]:
+    """Yield the keys that document refers to, in order."""
     if not isinstance(document, list) or not document:
         return
-    if document[0] == "array" or (document[0] == "numpy_array" and read_array):
+    if document[0] in ("array", "numpy_array"):
         yield document[1]
         return
-    if document[0] == "object_array" and read_array:
+    if document[0] == "object_array":
         text = decode_value(None, document[2], lambda key, tiles: read_array(key)).tobytes()
         if b'array",' in text:
             yield from iterate_array_keys(["list", *json.loads(text)], read_array)
@@ -383,10 +421,27 @@ def iterate_refillable_keys(document: Any) -> Iterator[str]:
             yield from iterate_refillable_keys(item)
 
 
+def refer_to_variables(document: Any, is_selected: Callable[[str], bool]) -> None:
+    """Change document so that the NumPy variables with the selected keys are decoded as UploadedArray."""
+    variable_fields = []
+    match document:
+        case ["DataTree", ["dict", *nodes], _]:
+            for node in nodes[1::2]:
+                refer_to_variables(node, is_selected)
+        case ["DataArray", fields, ["tuple", ["dict", *coordinates], _], _]:
+            variable_fields = [fields, *coordinates[1::2]]
+        case ["Dataset", ["dict", *variables], ["tuple", ["dict", *coordinates], _], *_]:
+            variable_fields = [*variables[1::2], *coordinates[1::2]]
+    for _, _, values, *_ in variable_fields:
+        values = values[1] if values and values[0] == "array_view" else values
+        if values and values[0] == "numpy_array" and is_selected(values[1]):
+            values[0] = _REFERENCE_TAG
+
+
 def decode_value(
     session: Session | None, document: Any, open_array: Callable[[str, Grid | None], Any]
 ) -> Any:
-    """open_array returns an Array with the given tiles, or a NumPy array for None.
+    """open_array returns an Array with the given tiles, or any for (), or a NumPy array for None.
 
     Without session, an Array with dtype=object is returned as a NumPy array.
     """
@@ -397,6 +452,8 @@ def decode_value(
         return open_array(arguments[0], tuple(tuple(map(tuple, chunks)) for chunks in arguments[1]))
     if tag == "numpy_array":
         return open_array(arguments[0], None)
+    if tag == _REFERENCE_TAG:
+        return mark_upload(open_array(arguments[0], ()))
     if tag == "object_array":
         items = json.loads(decode_value(session, arguments[1], open_array).tobytes())
         return _make_object_array(arguments[0], [decode_value(session, item, open_array) for item in items])

@@ -8,6 +8,8 @@ import xarray as xr
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
+from reorder.array.core.lowering import MAX_LITERAL_BYTES
+from reorder.driver.frontend.publication import extract_names
 from reorder.driver.frontend.session import Session, get_session
 from reorder.files.checkpoints.arrays import ArrayEntry, CheckpointSource
 from reorder.files.checkpoints.catalog import CheckpointRecord, Manifest, describe_checkpoint
@@ -17,7 +19,7 @@ from reorder.files.object_store.block_store import open_block_store
 from reorder.files.zarr_transaction import check_writable
 from reorder.primitives.block_store import BlockStore
 from reorder.protocol.grid import Grid, get_region_slices, make_full_region
-from reorder.xarray.checkpoint_values import ValueEncoder, decode_value
+from reorder.xarray.checkpoint_values import ValueEncoder, decode_value, refer_to_variables
 from reorder.xarray.publishing import get_published, publish_references
 
 
@@ -71,7 +73,9 @@ def decode_values(
 ) -> dict[str, Any]:
     def open_entry(key: str, tiles: Grid | None) -> Any:
         entry = manifest.arrays[key]
-        return read_numpy_array(store, entry) if tiles is None else open_array(session, store, entry, tiles)
+        if tiles is None:
+            return read_numpy_array(store, entry)
+        return open_array(session, store, entry, tiles or entry.layout.boxes)
 
     documents = manifest.values.items()
     return {name: decode_value(session, item, open_entry) for name, item in documents if is_selected(name)}
@@ -100,15 +104,29 @@ def publish_checkpoint(
     number: int | None = None,
     is_selected: Callable[[str], bool] = lambda name: True,
 ) -> CheckpointRecord:
-    """Publish the arrays and xarray objects of a checkpoint as references, and read no distributed array.
+    """Publish the arrays and xarray objects of a checkpoint in one commit.
 
-    The checkpoint is held for owner.
+    Distributed arrays and large NumPy variables are references to the checkpoint, which is held for owner.
     """
     manifest = open_checkpoint(session, store, number, owner)
+    for document in manifest.values.values():
+        refer_to_variables(document, lambda key: manifest.arrays[key].layout.nbytes > MAX_LITERAL_BYTES)
     values = {
         name: value
         for name, value in decode_values(session, store, manifest, is_selected).items()
         if isinstance(value, Array | xr.DataArray | xr.Dataset | xr.DataTree)
     }
-    publish_references(session, values)
+    publish_references(session, values, _make_origin_filename(owner))
     return describe_checkpoint(manifest)
+
+
+def _make_origin_filename(owner: str) -> str:
+    return f"<checkpoint of {owner}>"
+
+
+def list_resumed_names(session: Session, owner: str) -> set[str]:
+    """Return the names whose current values publish_checkpoint has published for owner."""
+    filename, registers = _make_origin_filename(owner), session.registers.published.copy().items()
+    return set(
+        extract_names(key for key, item in registers if item.value and item.value.origin.filename == filename)
+    )

@@ -3,7 +3,7 @@
 import io
 import sys
 import warnings
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from datetime import timedelta, timezone
 from typing import Any
@@ -12,6 +12,7 @@ from zoneinfo import ZoneInfo
 import cloudpickle
 import numpy as np
 import xarray as xr
+from numpy.lib.format import drop_metadata
 
 from reorder.array.core.array import Array
 from reorder.array.core.lowering import MAX_LITERAL_BYTES, make_literal, upload_array
@@ -40,9 +41,26 @@ class _UnwrittenArray(Array):
 
 
 class UploadedArray(_UnwrittenArray):
-    """The values of a NumPy variable, which are on the nodes because the catalog has little space."""
+    """The values of a NumPy variable. They are on the nodes or in a checkpoint, and not in the catalog."""
 
-    __slots__ = ()
+    __slots__ = ("numpy_dtype",)
+    numpy_dtype: np.dtype[Any]
+    """Unlike the dtype of an Array, it can have metadata."""
+
+
+def mark_upload(array: Array, numpy_dtype: np.dtype[Any] | None = None) -> UploadedArray:
+    result = UploadedArray.from_register(array.register)
+    result.numpy_dtype = array.dtype if numpy_dtype is None else numpy_dtype
+    return result
+
+
+def has_metadata(dtype: np.dtype[Any]) -> bool:
+    """Return whether dtype or one of its fields has metadata."""
+    return drop_metadata(dtype) is not dtype
+
+
+ArrayWrapper = Callable[[Any, np.dtype[Any] | None], Any]
+"""Returns the data of a variable in a read-only client, from its array and any dtype with metadata."""
 
 
 class _ArrayPickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -52,8 +70,8 @@ class _ArrayPickler(cloudpickle.Pickler):  # type: ignore[misc]
         reduced = reduce_object(value)
         return super().reducer_override(value) if reduced is NotImplemented else reduced
 
-    def persistent_id(self, value: object) -> int | None:
-        """Return the index of an Array, and the complement of the index of an UploadedArray."""
+    def persistent_id(self, value: object) -> int | tuple[int, np.dtype[Any]] | None:
+        """Return the index of an Array, or for an UploadedArray its complement, and a dtype with metadata."""
         if is_store_or_file_system(value):
             raise TypeError(
                 f"the object refers to a {type(value).__name__}, which could hold credentials, so it is not "
@@ -63,16 +81,21 @@ class _ArrayPickler(cloudpickle.Pickler):  # type: ignore[misc]
             return None
         self.arrays.append(value)
         index = len(self.arrays) - 1
-        return ~index if isinstance(value, UploadedArray) else index
+        if not isinstance(value, UploadedArray):
+            return index
+        return (~index, value.numpy_dtype) if has_metadata(value.numpy_dtype) else ~index
 
 
 class _ArrayUnpickler(ClassPreservingUnpickler):
     arrays: Sequence[Array]
+    wrap_array: ArrayWrapper | None
 
-    def persistent_load(self, index: int) -> Any:
+    def persistent_load(self, identifier: int | tuple[int, np.dtype[Any]]) -> Any:
+        index, dtype = identifier if isinstance(identifier, tuple) else (identifier, None)
         array = self.arrays[~index if index < 0 else index]
-        # A read-only client passes its own lazy arrays.
-        return _mark_upload(array) if index < 0 and isinstance(array, Array) else array
+        if self.wrap_array is not None:
+            return self.wrap_array(array, dtype)
+        return mark_upload(array, dtype) if index < 0 else array
 
 
 class _OmittedObject(xr.Index):
@@ -117,14 +140,11 @@ def _upload_variables(session: Session, data: Labelled) -> None:
             continue
         if (
             type(values := variable.data) is np.ndarray
-            and not (values.dtype.hasobject or values.dtype.metadata)  # An Array has no dtype.metadata.
+            and not values.dtype.hasobject
             and values.nbytes > MAX_LITERAL_BYTES
         ):
-            variable.data = _mark_upload(upload_array(session, "publish", values))
-
-
-def _mark_upload(array: Array) -> UploadedArray:
-    return UploadedArray.from_register(array.register)
+            array = upload_array(session, "publish", values.view(drop_metadata(values.dtype)))
+            variable.data = mark_upload(array, values.dtype)
 
 
 def prepare_object(data: xr.DataArray | xr.Dataset | xr.DataTree) -> Any:
@@ -146,7 +166,7 @@ def get_published(session: Session, name: str) -> Any:
     for item in () if isinstance(data, Array) else _list_datasets(data):
         for variable in get_variables(item).values():
             if is_distributed(variable) and isinstance(variable.data, UploadedArray):
-                variable.data = variable.data.compute()
+                variable.data = variable.data.compute().view(variable.data.numpy_dtype)
     return data
 
 
@@ -157,19 +177,23 @@ def join_registers(
     return join_object(evaluate_on_driver(first.get_expression()).tobytes(), arrays) if is_object else first
 
 
-def publish_references(session: Session, values: Mapping[str, Any]) -> None:
-    """Publish each value under its name without reading its files. A value of another type publishes none."""
+def publish_references(session: Session, values: Mapping[str, Any], filename: str) -> None:
+    """Publish all values in one commit, without reading their files. filename is that of their origins."""
     parts = {
-        name: None if isinstance(value, Array) else split_object(value, session)
-        for name, value in values.items()
+        name: (None, [item]) if isinstance(item, Array) else split_object(item)
+        for name, item in values.items()
     }
     with session.get_lock():
-        for name, part in parts.items():
-            items = [(array.get_expression(), array.tiles) for array in (part[1] if part else [values[name]])]
-            if part:
-                header = make_literal(np.frombuffer(part[0], np.uint8))
+        publications = {}
+        for name, (pickled, arrays) in parts.items():
+            items = [(array.get_expression(), array.tiles) for array in arrays]
+            if pickled is not None:
+                header = make_literal(np.frombuffer(pickled, np.uint8))
                 items.insert(0, (header, make_single_tile(header.shape)))
-            session.publish(name, items, part is not None)
+            publications[name] = publication.Publication(items, pickled is not None)
+        if publications:
+            publication.write_references(session, publications, filename)
+            session.sync()
 
 
 def _dump_object(data: object) -> tuple[bytes, list[Array]]:
@@ -185,12 +209,12 @@ def _clean_encoding(encoding: dict[Any, Any]) -> None:
         encoding["source"] = remove_credentials(source)
 
 
-def join_object(pickled: bytes, arrays: Sequence[Array]) -> Any:
+def join_object(pickled: bytes, arrays: Sequence[Any], wrap_array: ArrayWrapper | None = None) -> Any:
     """After an upgrade, omit the attributes, encodings and indexes whose classes may have changed."""
     try:
-        return _load_object(_ArrayUnpickler, pickled, arrays)
+        return _load_object(_ArrayUnpickler, pickled, arrays, wrap_array)
     except Exception as error:
-        data = _load_object(_PortableUnpickler, pickled, arrays)
+        data = _load_object(_PortableUnpickler, pickled, arrays, wrap_array)
         omitted_names: list[str] = []
         if isinstance(data, xr.DataTree):
             data = data.map_over_datasets(lambda dataset: _remove_omitted(dataset.copy(), omitted_names))
@@ -203,9 +227,14 @@ def join_object(pickled: bytes, arrays: Sequence[Array]) -> Any:
         return data
 
 
-def _load_object(unpickler_type: type[_ArrayUnpickler], pickled: bytes, arrays: Sequence[Array]) -> Any:
+def _load_object(
+    unpickler_type: type[_ArrayUnpickler],
+    pickled: bytes,
+    arrays: Sequence[Array],
+    wrap_array: ArrayWrapper | None,
+) -> Any:
     unpickler = unpickler_type(io.BytesIO(pickled))
-    unpickler.arrays = arrays
+    unpickler.arrays, unpickler.wrap_array = arrays, wrap_array
     return unpickler.load()
 
 

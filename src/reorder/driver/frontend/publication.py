@@ -4,13 +4,15 @@ An array is one register. Any other object is a register with its pickle, and on
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import cast
+from typing import NamedTuple, cast
+
+from msgspec.structs import replace
 
 from reorder.driver.call_site import escape_surrogates
 from reorder.driver.frontend.atomic import apply_steps
 from reorder.driver.frontend.front_end import FrontEnd
 from reorder.driver.frontend.registers import PUBLISHED_PREFIX
-from reorder.driver.launch import PART_SEPARATOR, Register, Value
+from reorder.driver.launch import PART_SEPARATOR, Launch, Origin, Register, Value
 from reorder.primitives.expressions import Expression, is_derived
 from reorder.protocol.grid import Grid
 from reorder.protocol.version import Version
@@ -19,6 +21,13 @@ SNAPSHOT_SUFFIX = " (snapshot)"
 """Of the label or the published name of a value that was recovered from the durable snapshot."""
 _OBJECT_OPERATION = "publish_object"
 """The origin of a published value tells whether it is an array or a pickle."""
+
+
+class Publication(NamedTuple):
+    """One array, or the pickle of an object followed by its arrays."""
+
+    values: Sequence[tuple[Expression, Grid]]
+    is_object: bool
 
 
 def get_names(session: FrontEnd) -> list[str]:
@@ -55,17 +64,40 @@ def count_exclusive_bytes(session: FrontEnd, name: str) -> int:
 def write_values(
     session: FrontEnd, name: str, values: Sequence[tuple[Expression, Grid]], is_object: bool
 ) -> None:
-    if escape_surrogates(name) != name or PART_SEPARATOR in name:
-        raise ValueError(f"name={name!r} must be encodable as UTF-8, and contain no null character")
+    _check_name(name)
     operation = _OBJECT_OPERATION if is_object else "publish"
     with session.begin_launch(operation, wait=any(is_derived(item) for item, _ in values)) as launch:
-        for index, (expression, tiles) in enumerate(values):
-            if is_derived(expression):
-                expression = launch.evaluate(expression, tiles)
-            key = _make_key(name, index)
-            register = session.registers.published.setdefault(key, Register(session, key, None))
-            launch.writes.append((register, Value(expression, tiles, launch.origin)))
+        _add_writes(session, launch, name, values, launch.origin)
     _drop_values(session, name, len(values))
+
+
+def write_references(session: FrontEnd, publications: Mapping[str, Publication], filename: str) -> None:
+    """Publish all names in one launch, which no commit divides. Their origins have the given filename."""
+    for name in publications:
+        _check_name(name)
+    with session.begin_launch("publish") as launch:
+        for name, (values, is_object) in publications.items():
+            operation = _OBJECT_OPERATION if is_object else "publish"
+            origin = replace(launch.origin, operation=operation, filename=filename, lineno=0)
+            _add_writes(session, launch, name, values, origin)
+    for name, (values, _) in publications.items():
+        _drop_values(session, name, len(values))
+
+
+def _check_name(name: str) -> None:
+    if escape_surrogates(name) != name or PART_SEPARATOR in name:
+        raise ValueError(f"name={name!r} must be encodable as UTF-8, and contain no null character")
+
+
+def _add_writes(
+    session: FrontEnd, launch: Launch, name: str, values: Sequence[tuple[Expression, Grid]], origin: Origin
+) -> None:
+    for index, (expression, tiles) in enumerate(values):
+        if is_derived(expression):
+            expression = launch.evaluate(expression, tiles)
+        key = _make_key(name, index)
+        register = session.registers.published.setdefault(key, Register(session, key, None))
+        launch.writes.append((register, Value(expression, tiles, origin)))
 
 
 def copy_values(session: FrontEnd, name: str) -> tuple[list[Register], bool]:

@@ -25,13 +25,14 @@ def _normalize_empty_slices(
 
 
 class _PublishedBackendArray(BackendArray):
-    def __init__(self, array: PublishedArray) -> None:
+    def __init__(self, array: PublishedArray, dtype: np.dtype[Any]) -> None:
+        """dtype differs from that of array only by its metadata."""
         self._array = array
-        self.shape, self.dtype = array.shape, array.dtype
+        self.shape, self.dtype = array.shape, dtype
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
         if isinstance(key, indexing.VectorizedIndexer) and not any(type(item) is slice for item in key.tuple):
-            return self._array[key.tuple].compute()
+            return self._array[key.tuple].compute().view(self.dtype)
         key = _normalize_empty_slices(key, self.shape)
         values: NDArray[Any] = indexing.explicit_indexing_adapter(
             key, self.shape, indexing.IndexingSupport.OUTER, self._read_outer_selection
@@ -39,7 +40,7 @@ class _PublishedBackendArray(BackendArray):
         return values
 
     def _read_outer_selection(self, key: tuple[Any, ...]) -> NDArray[Any]:
-        return self.select_outer(key).compute()
+        return self.select_outer(key).compute().view(self.dtype)
 
     def select_outer(self, key: tuple[Any, ...]) -> PublishedArray:
         array = self._array[tuple([slice(None) if isinstance(item, np.ndarray) else item for item in key])]
@@ -58,10 +59,10 @@ class _LazyArray(indexing.LazilyIndexedArray):
     def transpose(self, order: Iterable[int]) -> "_LazyArray":
         """The base class would gather each element by its indices, and fails to select a single one."""
         array = self.array.select_outer(self.key.tuple).permute_axes(tuple(order))
-        return _LazyArray(_PublishedBackendArray(array))
+        return _LazyArray(_PublishedBackendArray(array, self.dtype))
 
 
-def wrap_array(array: PublishedArray) -> Any:
+def wrap_array(array: PublishedArray, dtype: np.dtype[Any] | None = None) -> Any:
     """As in open_dataset, a variable keeps what it has loaded, and a write changes only that copy."""
-    lazy_array: Any = _LazyArray(_PublishedBackendArray(array))
+    lazy_array: Any = _LazyArray(_PublishedBackendArray(array, array.dtype if dtype is None else dtype))
     return indexing.MemoryCachedArray(indexing.CopyOnWriteArray(lazy_array))  # type: ignore[no-untyped-call]
