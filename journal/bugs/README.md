@@ -228,6 +228,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Ctrl-C in h5netcdf's `close` crashed the client](interrupt-skips-hdf5-close.md)
 - [An interrupted connect blocked the cluster](interrupted-connect.md)
 - [Ctrl-C during the import of h5py broke all later writes](interrupted-import-of-h5py.md)
+- [An interrupted `connect` left names that superseded later values](interrupted-resumption.md)
 - [An interrupted write failed in its replay](interrupted-write-is-replayed.md)
 - [A closure in a library option had the variables of the last item](item-option-closure.md)
 - [The options of a library that the iterator imported applied to earlier items](item-settings-miss-late-import.md)
