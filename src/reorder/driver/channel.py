@@ -181,6 +181,11 @@ class Channel:
         return self._core.tables.stored_bytes
 
     @property
+    def spare_bytes(self) -> int:
+        """Up to which large launches may overlap."""
+        return self._core.get_spare_bytes()
+
+    @property
     def retired_load(self) -> Load:
         return self._core.retired_load
 

@@ -71,6 +71,11 @@ class Committer:
         return self._attempt is None
 
     @property
+    def has_early_copies(self) -> bool:
+        """Whether versions that no cut has committed may have backups."""
+        return self._has_partial_copies
+
+    @property
     def has_uncommitted_launches(self) -> bool:
         """Whether a retired launch, as opposed to a drop, has not yet committed."""
         return self.backlog.has_launches or (self._attempt is not None and self._attempt.backlog.has_launches)

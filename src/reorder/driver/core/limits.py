@@ -13,6 +13,19 @@ USABLE_STORAGE_FRACTION = 0.9
 ROTATED_CAPACITY_DIVISOR = 32
 """An array of 8-byte elements that takes this fraction of the storage can fill the holders of its shards."""
 MAX_WINDOW_UPLOAD_BYTES = 1 << 28
+OVERLAP_FACTOR = 2.5
+"""Times the largest entry: two large results, and the small ones between them.
+
+See journal/decisions/overlapping-launches.md.
+"""
+
+
+def can_overlap(load: Load, limit: Load, largest_bytes: int, spare_bytes: int) -> bool:
+    """Return whether load, whose largest entry has largest_bytes, may exceed the bytes of limit.
+
+    With only one large launch in the window, every node would wait for the slowest after each launch.
+    """
+    return load.is_within(replace(limit, nbytes=min(spare_bytes, int(OVERLAP_FACTOR * largest_bytes))))
 
 
 class Limits(NamedTuple):
@@ -23,6 +36,8 @@ class Limits(NamedTuple):
     replica_count: int
     memory_bytes: int = 0
     """Of the arenas, for all copies."""
+    overlap_bytes: int = 0
+    """Of memory_bytes, what stored data and overlapping launches may take. 0 if max_window_bytes is set."""
 
     def is_dead_data_excessive(self, dead_bytes: int, new_bytes: int, stored_bytes: int) -> bool:
         """Return whether to free dead_bytes by a cut that copies new_bytes.
@@ -44,6 +59,14 @@ class Limits(NamedTuple):
         """Small results may use a reserve, so that the arrays of a full cluster can still be inspected."""
         reserve_bytes = self.reserve_bytes if new_bytes < self.reserve_bytes // 10 else 0
         return stored_bytes + new_bytes <= self.capacity_bytes + reserve_bytes
+
+    def get_spare_bytes(self, stored_bytes: int, uncopied_bytes: int, cached_bytes: int) -> int:
+        """Return the outputs that fit in the arenas now, and in the storage once they have backups.
+
+        uncopied_bytes of stored_bytes have no backup yet.
+        """
+        resident_bytes = self.replica_count * (stored_bytes - uncopied_bytes) + uncopied_bytes
+        return min(self.overlap_bytes - resident_bytes, self.capacity_bytes - stored_bytes) - cached_bytes
 
     def get_prediction_limit(self, stored_bytes: int) -> Load:
         """Predictions leave half of the free capacity to real launches, in case they are wrong."""
@@ -78,4 +101,5 @@ def compute_limits(view: View, settings: Settings) -> Limits:
         int(USABLE_STORAGE_FRACTION * storage_bytes),
         view.replica_count,
         memory_bytes,
+        0 if settings.max_window_bytes else int(USABLE_STORAGE_FRACTION * memory_bytes),
     )

@@ -370,10 +370,19 @@ class DriverCore:
                 self.limits.window,
                 prediction_limit,
                 replay.load,
+                self.get_spare_bytes,
                 now,
             )
             if window.running and not window.running[0].records:
                 self._advance_pipeline()
+
+    def get_spare_bytes(self) -> int:
+        """Return the bytes up to which large launches may overlap. Any thread may call this."""
+        if self._replay.is_restoring:
+            return 0
+        tables, cached_bytes = self.tables, self.cached_versions.count_bytes()
+        uncopied_bytes = 0 if self.committer.has_early_copies else min(tables.new_bytes, tables.stored_bytes)
+        return self.limits.get_spare_bytes(tables.stored_bytes, uncopied_bytes, cached_bytes)
 
     def _advance_refill(self) -> bool:
         """Return whether the pipeline has to wait for a refill, or for the epoch that begins with one."""

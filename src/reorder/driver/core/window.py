@@ -7,6 +7,7 @@ from itertools import chain
 import numpy as np
 
 from reorder.driver.core.dispatch import ENCODING_ERRORS, Dispatcher
+from reorder.driver.core.limits import can_overlap
 from reorder.driver.core.versions import VersionTable
 from reorder.driver.entry import Entry, EntryState, Load, Prediction, StageRecord
 from reorder.driver.launch import Origin
@@ -185,11 +186,13 @@ class Window:
         limit: Load,
         prediction_limit: Load,
         replay_load: Load,
+        get_spare_bytes: Callable[[], int],
         now: float,
     ) -> None:
         """Dispatch what may run. One that runs alone also needs admit_effects, once it is the oldest.
 
-        replay_load is what a restricted replay occupies of both limits.
+        replay_load is what a restricted replay occupies of both limits. Large entries may exceed their
+        bytes, up to get_spare_bytes().
         """
         if replay_load.launches:
             limit, prediction_limit = limit.subtract(replay_load), prediction_limit.subtract(replay_load)
@@ -203,7 +206,7 @@ class Window:
                 if not reserve_storage(entry):
                     return
                 is_occupied = self._dispatched_load.launches or replay_load.launches
-                if is_occupied and not self._dispatched_load.add(entry.load).is_within(limit):
+                if is_occupied and not self._has_capacity(entry, limit, get_spare_bytes):
                     return
                 if self._is_held(entry, now):
                     return
@@ -217,8 +220,7 @@ class Window:
             self.running.append(self.queued.popleft())
         while self.queued_predictions and self.fault is None and not self._is_running_effects():
             entry = self.queued_predictions[0]
-            is_within_limit = self._dispatched_load.add(entry.load).is_within(prediction_limit)
-            if not is_within_limit or self._is_held(entry, now):
+            if not self._has_capacity(entry, prediction_limit, get_spare_bytes) or self._is_held(entry, now):
                 return
             if self._dispatch_chain(limit, prediction_limit, now):
                 continue
@@ -226,6 +228,13 @@ class Window:
                 self.queued_predictions.clear()
                 return
             self.running_predictions.append(self.queued_predictions.popleft())
+
+    def _has_capacity(self, entry: Entry, limit: Load, get_spare_bytes: Callable[[], int]) -> bool:
+        load = self._dispatched_load.add(entry.load)
+        if load.nbytes <= limit.nbytes:
+            return load.is_within(limit)
+        entries = chain([entry], self.complete, self.running, self.running_predictions)
+        return can_overlap(load, limit, max([item.load.nbytes for item in entries]), get_spare_bytes())
 
     def _is_held(self, entry: Entry, now: float) -> bool:
         """Whether the oldest queued entry or prediction should wait, although it may run."""

@@ -4,7 +4,7 @@ import gc
 from collections.abc import Collection
 from typing import NoReturn
 
-from reorder.driver.core.limits import USABLE_STORAGE_FRACTION
+from reorder.driver.core.limits import USABLE_STORAGE_FRACTION, can_overlap
 from reorder.driver.core.requests import SyncLevel
 from reorder.driver.entry import Load
 from reorder.driver.frontend.atomic import apply_steps
@@ -45,6 +45,8 @@ class Admission:
         self._payload_bytes = 0
         self._excess_bytes = 0
         """By which the live arrays exceed a capacity that has fallen. Some of their blocks lack a copy."""
+        self._largest_bytes = 0
+        """Of one launch since the window was last empty."""
         self._requested_epoch = 0
         """The latest in which the return of shards was requested."""
 
@@ -71,25 +73,36 @@ class Admission:
         if record.large_payloads:
             self._admit_payloads(origin, record)
         if queue.is_predicting:
+            self._limit_batch(record)  # A batch that is divided differently would be a misprediction.
             return
-        channel, limits = queue.channel, queue.channel.limits
         load = queue.get_unretired_load().add(record.load)
+        self._largest_bytes = max(record.load.nbytes, self._largest_bytes if load.launches > 1 else 0)
         if record.load.nbytes and not self._can_store(load.nbytes):
             self._require_storage(origin, record, refusal_reason)
-        elif not load.is_within(limits.window):
-            can_queue = self._can_queue(load, is_selection)
-            if can_queue:  # A batch is dispatched whole, so it has to fit in the window by itself.
-                load = queue.load.subtract(queue.submitted_load).add(record.load)
-            is_batch_alone = can_queue or queue.submitted_load.launches == channel.retired_load.launches
-            fits_when_fused = Load(load.launches, load.tasks, upload_bytes=load.upload_bytes).is_within(
-                limits.window
-            )
-            if is_batch_alone and fits_when_fused and continues_chain(queue.batch, record):
-                return
-            if not can_queue:
+        elif not load.is_within(queue.channel.limits.window):
+            if self._can_overlap(load) or self._can_queue(load, is_selection):
+                self._limit_batch(record)
+            elif not self._may_fuse(record, load):
                 self._wait_for_window(record.load)
-            elif not load.is_within(limits.window):
-                queue.flush_batch()
+
+    def _may_fuse(self, record: LogRecord, load: Load) -> bool:
+        """Return whether only the bytes of load exceed the window, and record may fuse with the batch."""
+        queue = self._queue
+        fused_load = Load(load.launches, load.tasks, upload_bytes=load.upload_bytes)
+        return fused_load.is_within(queue.channel.limits.window) and continues_chain(queue.batch, record)
+
+    def _limit_batch(self, record: LogRecord) -> None:
+        """A batch is dispatched whole, so it has to fit in the window by itself."""
+        queue = self._queue
+        load = queue.load.subtract(queue.submitted_load).add(record.load)
+        if not load.is_within(queue.channel.limits.window) and not self._may_fuse(record, load):
+            queue.flush_batch()
+
+    def _can_overlap(self, load: Load) -> bool:
+        """Launches are planned for the storage that the unretired load leaves free, so it takes only half."""
+        channel = self._queue.channel
+        spare_bytes = min(channel.spare_bytes, (channel.limits.capacity_bytes - channel.stored_bytes) // 2)
+        return can_overlap(load, channel.limits.window, self._largest_bytes, spare_bytes)
 
     def _can_queue(self, load: Load, is_selection: bool) -> bool:
         """Return whether the unretired load may wait for the window's bytes and tasks at its dispatch.
@@ -122,9 +135,10 @@ class Admission:
 
         def has_capacity() -> bool:
             in_flight = queue.get_unretired_load()
-            return not in_flight.launches or (
-                load is not None and in_flight.add(load).is_within(channel.limits.window)
-            )
+            if load is None or not in_flight.launches:
+                return not in_flight.launches
+            total = in_flight.add(load)
+            return total.is_within(channel.limits.window) or self._can_overlap(total)
 
         if not has_capacity():
             self._waiter.wait_until(has_capacity)
