@@ -1,16 +1,21 @@
 """The simulator's only access to the internals of file-backed arrays and writers."""
 
 from contextlib import contextmanager
-from unittest.mock import patch
+from itertools import count
+from unittest.mock import Mock, patch
 
 import numpy as np
 
+from reorder.array.core import file_stages
 from reorder.array.core.chunking import normalize_chunks
 from reorder.array.core.lowering import create_array
+from reorder.driver.frontend import scratch_space
 from reorder.driver.frontend.front_end import FrontEnd
 from reorder.driver.frontend.session import get_session
 from reorder.files.dependents import materialize_dependents
+from reorder.files.task_results import run_staging_tasks
 from reorder.primitives import shared_reads
+from reorder.primitives.block_store import DirectoryBlockStore
 from reorder.primitives.expressions import Source
 from reorder.primitives.payload import pack_importable
 from reorder.protocol.version import encode_dtype
@@ -46,6 +51,28 @@ def limit_buffers(buffer_bytes):
         patch.object(shared_reads, "MAX_READ_AMPLIFICATION", 1.0),
         patch.object(get_session().waiter, "wait_for_level"),  # The step must not be a sync point.
     ):
+        yield
+
+
+def write_array(array, kernel):
+    """Call kernel(context, values) as a file writer does, and return the results that it has sent."""
+    sink = array.get_expression(), array.tiles, pack_importable(kernel)
+    return run_staging_tasks(get_session(), "to_zarr", [sink])
+
+
+@contextmanager
+def export_results(directory):
+    """Send the result of each function to scratch in directory. Nothing deletes it."""
+
+    def export_result(launch):
+        return get_session().scratch.export_stage(launch)
+
+    collector = Mock(has_arrays=False, create_name=map(str, count()).__next__)
+    with (
+        patch.object(scratch_space, "ScratchCollector", return_value=collector),
+        patch.object(file_stages, "export_unfit_result", export_result),
+    ):
+        get_session().scratch.attach_store(DirectoryBlockStore(str(directory)), "cluster", list)
         yield
 
 

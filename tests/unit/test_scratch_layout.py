@@ -36,7 +36,9 @@ def make_grid(shape, lengths):
 def write_values(array, values):
     for index in range(count_tiles(objects := array.layout.objects)):
         context = SimpleNamespace(
-            tile_index=unravel_index(index, get_chunk_counts(objects)), outputs=[np.empty(1)]
+            tile_index=unravel_index(index, get_chunk_counts(objects)),
+            outputs=[np.empty(1)],
+            stage=SimpleNamespace(keeps_object=False),
         )
         array.write_block(
             (0,) * values.ndim, context, values[get_region_slices(get_cell_region(objects, index))]

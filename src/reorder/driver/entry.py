@@ -13,7 +13,7 @@ from reorder.driver.launch import Origin, Value
 from reorder.primitives.expressions import Expression
 from reorder.primitives.payload import Payload
 from reorder.primitives.stage import Descriptor, Environment, Operand, Stage
-from reorder.protocol.identifiers import LaunchPosition, SequenceNumber
+from reorder.protocol.identifiers import Epoch, LaunchPosition, SequenceNumber
 from reorder.protocol.messages import LaunchSummary, TaskFault, TaskOutput, TaskProperties
 from reorder.protocol.version import Version
 
@@ -119,6 +119,16 @@ class CachePlan(Struct, eq=False):
         return [*self.reads, *self.fills]
 
 
+class FinishedWrites(Struct, eq=False):
+    """The blocks that one dispatch of a launch with writers has finished, by (stage, first tile)."""
+
+    records: list[StageRecord]
+    dispatch: tuple[Epoch, SequenceNumber]
+    digests: dict[tuple[int, int], int]
+    outputs: dict[tuple[int, int], list[TaskOutput]]
+    properties: TaskProperties
+
+
 class EntryState(IntEnum):
     QUEUED = 0
     DISPATCHED = 1
@@ -179,6 +189,10 @@ class Entry(Struct, eq=False):
     """While it is queued, by stage: its outputs in an earlier epoch, whose finished blocks are kept."""
     finished_stage_count: int = 0
     """The stages of passes that finished in an earlier epoch. Their results have kept their ids."""
+    finished_writes: FinishedWrites | None = None
+    """While it is queued: what an earlier epoch has finished. The next dispatch takes it."""
+    has_stale_objects: bool = False
+    """A dispatch may have written to scratch from other inputs, or from kept results that were stale."""
     lost_tile_count: int = 0
     """The most tasks that had finished when a dispatch was undone."""
     departed_tile_count: int = 0

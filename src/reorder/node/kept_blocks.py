@@ -39,6 +39,7 @@ class KeptBlocks:
                 self._discard_versions(())
 
     def list_blocks(self, context: EpochContext, command: ListBlocks) -> None:
+        """The scheduler finishes command."""
         versions = {version.id: version for version in command.versions}
         self._discard_versions(versions)
         listing = BlockListing(context.index, {}, {})
@@ -53,7 +54,6 @@ class KeptBlocks:
                 listing.copies.setdefault(version_id, set()).add(block)
         if listing.missing or listing.copies:
             context.tree.listings.append(listing)
-        context.tree.replicas.finish_command(command.sequence)
 
     def keep_blocks(self, context: EpochContext, command: KeepBlocks) -> None:
         versions = {version.id: version for version in command.versions}

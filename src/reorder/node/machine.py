@@ -164,6 +164,7 @@ class NodeMachine:
                 context.tree.handle_report(peer, message)
             case ListBlocks():
                 self._kept_blocks.list_blocks(context, message)
+                self._perform_actions(self._scheduler.handle_event(message))
             case KeepBlocks():
                 self._kept_blocks.keep_blocks(context, message)
             case Replicate():

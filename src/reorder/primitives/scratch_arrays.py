@@ -1,7 +1,7 @@
 """Writes and reads the objects of one array in scratch.
 
-An object is created once and never replaced. A task that repeats a write succeeds only if the object has its
-values, so no late task can change a value. See journal/decisions/scratch.md.
+An object is created once and never replaced, so no late task can change a value. A task that repeats a write
+succeeds only if the object has its values, or with Stage.keeps_object. See journal/decisions/scratch.md.
 """
 
 import errno
@@ -137,7 +137,7 @@ class ScratchArray:
             state = "is full" if is_full else "failed"
             raise ScratchError(f"scratch={url!r} {state} while writing {key}: {error}") from error
         record_write(url, encoder.nbytes, time.perf_counter() - start_time - encoder.seconds)
-        if not (is_created or self._has_values(object_index, values)):
+        if not (is_created or context.stage.keeps_object or self._has_values(object_index, values)):
             raise ScratchConflictError(
                 f"a repeated task returned other values than {key} in scratch={url!r} has"
             )

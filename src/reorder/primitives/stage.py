@@ -107,10 +107,17 @@ class Stage(Struct, array_like=True, gc=False):
     """Its outputs only mark objects in scratch, which are deleted if the launch fails."""
     buffers_object: bool = False
     """Such a task holds its whole object in memory, because the store is remote."""
+    keeps_object: bool = False
+    """Such a task succeeds if its object exists, even with other values than its operand."""
 
     @property
     def is_upload(self) -> bool:
         return self.kernel is None and not self.operands
+
+    def is_writer(self, may_stage_files: bool) -> bool:
+        """Return whether the tasks write objects or staged files, and their outputs are only markers."""
+        is_sink = self.kernel is not None and not self.per_tile and bool(self.outputs)
+        return self.writes_scratch or (may_stage_files and is_sink and not self.outputs[-1].version.nbytes)
 
     def map_operands(self, function: Callable[[Expression], Expression]) -> "Stage":
         """Return a copy of this stage with function applied to the expression of each operand."""

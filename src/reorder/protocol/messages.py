@@ -234,6 +234,8 @@ class Dispatch(Command):
     """By stage: the outputs of a dispatch in an earlier epoch. Their finished blocks move to the new ids."""
     is_refill: bool = False
     """The outputs have committed, and only the blocks that no member has are computed."""
+    skipped_blocks: dict[int, bytes] = field(default_factory=dict)
+    """By stage: one byte per block, which is 1 if what the block writes or feeds has been written."""
 
 
 class DefinePayloads(Command):
@@ -293,12 +295,24 @@ class KeepBlocks(Command):
     versions: list[Version]
 
 
+class FinishedBlock(Struct, array_like=True):
+    """What a node has reported, or would have, of a task of an earlier epoch."""
+
+    epoch: Epoch
+    key: TaskKey
+    digest: int
+    properties: TaskProperties
+    outputs: list[tuple[str, Any]]
+
+
 class BlockListing(Struct, array_like=True):
     member_index: int
     missing: dict[int, list[int]]
     """By version id: the nonempty blocks whose primary the member is, and that it lacks."""
     copies: dict[int, set[int]]
     """By version id: the blocks that the member has, and whose primary it is not."""
+    finished: list[FinishedBlock] = field(default_factory=list)
+    """The latest blocks of launches with writers."""
 
 
 class Report(Message):

@@ -10,7 +10,7 @@ from reorder.protocol.version import Version
 class BlockIndex:
     def __init__(self, view: View, listings: list[BlockListing]) -> None:
         self._view = view
-        self._copies = {listing.member_index: listing.copies for listing in listings}
+        self._copies = {listing.member_index: listing.copies for listing in listings if listing.copies}
         self._missing: defaultdict[int, list[int]] = defaultdict(list)
         for listing in listings:
             for version_id, blocks in listing.missing.items():

@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Iterable
 
+from reorder.driver.core.finished_writes import apply_finished_writes, configure_object_conflicts
 from reorder.driver.core.uploads import iterate_uploads
 from reorder.driver.entry import Entry, EntryState
 from reorder.primitives.pins import pin_registry
@@ -86,6 +87,11 @@ class Dispatcher:
 
     def dispatch_entry(self, entry: Entry, is_refill: bool = False) -> None:
         """Send entry, whose versions have ids. It raises one of ENCODING_ERRORS only before it has sent."""
+        writes, entry.finished_writes = entry.finished_writes, None
+        if writes is not None and writes.records is not entry.records:  # It has lost its cache plan.
+            writes = None
+        if entry.dispatch_time:
+            configure_object_conflicts(entry, is_resumed=writes is not None)
         payloads: dict[bytes, bytes] = {}
         entry.descriptor = encode_with_digests(entry.make_descriptor(), payloads)
         if entry.side_effects:  # The comparison at completion would follow the effects.
@@ -116,6 +122,7 @@ class Dispatcher:
                 expected_digests=entry.expected_digests,
                 resumed_ids=resumed_ids,
                 is_refill=is_refill,
+                skipped_blocks=apply_finished_writes(entry, writes) if writes else {},
             )
         )
         self.tree.launches.finish_command(entry.sequence)

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from reorder.driver.core.cut_policy import CutPolicy
 from reorder.driver.core.dispatch import Dispatcher
+from reorder.driver.core.finished_writes import can_keep_writes
 from reorder.driver.core.versions import VersionTable
 from reorder.driver.entry import Entry, Load, StageRecord
 from reorder.protocol.identifiers import NO_SEQUENCE
@@ -93,7 +94,7 @@ class PassTracker:
         self.entry, self.sequence = entry, entry.sequence
         self._policy = policy
         is_eligible = not (entry.side_effects or entry.runs_to_end or entry.cache_plan)
-        self._pass_ends = find_pass_ends(entry.records) if is_eligible else []
+        self._pass_ends = find_pass_ends(entry.records) if is_eligible and not can_keep_writes(entry) else []
         self._block_counts = np.zeros(len(entry.records), np.int64)
         """By stage: the blocks whose digests have arrived."""
         self._late_stages: set[int] = set()

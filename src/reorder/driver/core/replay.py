@@ -7,6 +7,7 @@ from math import inf
 
 from reorder.driver.core.commit import Committer
 from reorder.driver.core.finished_passes import FinishedPasses, PassTracker
+from reorder.driver.core.finished_writes import add_finished_blocks, can_keep_writes, collect_finished_writes
 from reorder.driver.core.limits import Limits
 from reorder.driver.core.observation import ObservationTracker
 from reorder.driver.core.replay_plan import UnrestrictableReplayError
@@ -105,8 +106,13 @@ class ReplayController:
         stages = (record.stage for entry in self._committer.backlog.entries for record in entry.records)
         if any(has_source(operand.expression) for stage in stages for operand in stage.operands):
             self._seconds = max(self._seconds, MIN_SOURCE_REPLAY_SECONDS)
+        oldest = next((entry for entry in window.get_entries() if entry.records), None)
+        if oldest is not None and oldest.sequence and can_keep_writes(oldest):
+            oldest.finished_writes = collect_finished_writes(oldest, window.dispatcher.view.epoch)
         if view.dispatch_level != window.dispatcher.view.dispatch_level:
             window.discard_kept_outputs()  # Built-in code now gives other bits, and no digest would show it.
+            for entry in window.get_entries():
+                entry.finished_writes = None
         elif self._seconds > MIN_REPLAY_SECONDS:
             keep_finished_blocks(window.get_entries())
         window.reset_entries()
@@ -121,7 +127,8 @@ class ReplayController:
         self._is_listing_overdue = self._is_copying = False
         # Only a full replay commits on its way, and so advances between failures that keep coming.
         is_starved, self._restricted = self.is_restoring and forces_cuts, None
-        if is_starved or self._seconds <= MIN_REPLAY_SECONDS:
+        has_writes = any(entry.finished_writes for entry in self._window.queued)
+        if is_starved or (self._seconds <= MIN_REPLAY_SECONDS and not has_writes):
             self.replay_in_full()
             return
         passes = self._finished_passes
@@ -133,12 +140,18 @@ class ReplayController:
             ],
             PLANNED_BLOCKS_PER_SECOND * self._seconds,
             self._window.dispatcher,
+            needs_listing=has_writes,
         )
 
     def advance(self, limit: Load, now: float) -> None:
         """Call this before the window collects its reports, which may hold a fault of the replay."""
         if (replay := self._restricted) is None or not self._window.dispatcher.can_dispatch:
             return
+        queued_writes = [entry.finished_writes for entry in self._window.queued if entry.finished_writes]
+        for listing in self._window.dispatcher.tree.listings:
+            for writes in queued_writes:
+                add_finished_blocks(writes, listing.finished)
+            listing.finished = []
         try:
             if self._finished_passes is not None and not self._finished_passes.entry.finished_stage_count:
                 raise UnrestrictableReplayError("the launch whose passes were being restored is squashed")
@@ -149,7 +162,7 @@ class ReplayController:
             return
         if self._listing_deadline is None:
             self._listing_deadline = now + LISTING_TIMEOUT_SECONDS
-        self._is_listing_overdue = replay.is_listing and now >= self._listing_deadline
+        self._is_listing_overdue = replay.is_listing and now >= self._listing_deadline and not queued_writes
         if replay.is_finished:
             self._restricted = self._finished_passes = None
             self._statistics.update(replays_restricted=1, tasks_recomputed=replay.tile_count)
@@ -193,6 +206,10 @@ class ReplayController:
         window, entries = self._window, self.discard_uncommitted()
         replay, self._restricted, self._finished_passes = self._restricted, None, None
         window.discard_kept_outputs()
+        if any(entry.records for entry in entries):
+            for entry in window.queued:
+                if not entry.runs_alone:  # Its inputs have not been observed, so no digest verifies them.
+                    entry.finished_writes = None
         if replay is not None and replay.has_dispatched:
             window.requeue_entries(entries)
             replay.free_temporaries()

@@ -19,14 +19,22 @@ class RestrictedReplay:
     """Lasts for at most one epoch. A block that it has restored is verified, so the next one keeps it."""
 
     def __init__(
-        self, entries: list[Entry], resumed_versions: list[Version], max_cost: float, dispatcher: Dispatcher
+        self,
+        entries: list[Entry],
+        resumed_versions: list[Version],
+        max_cost: float,
+        dispatcher: Dispatcher,
+        needs_listing: bool,
     ) -> None:
-        """entries have retired and stay so. The nodes also keep resumed_versions, which are not restored."""
+        """entries have retired and stay so. The nodes also keep resumed_versions, which are not restored.
+
+        With needs_listing, the nodes list their blocks even if entries have no versions.
+        """
         self._entries = entries
         self._max_cost = max_cost
         self._dispatcher = dispatcher
         self._kept = [version for entry in entries for version in entry.get_output_versions() if version.id]
-        self._is_planned = not self._kept
+        self._is_planned = not (self._kept or needs_listing)
         self._kept += resumed_versions
         self._listing_sequence = NO_SEQUENCE
         self._planning: Planning[None] | None = None

@@ -18,7 +18,7 @@ from reorder.primitives.stage import Stage
 from reorder.protocol.version import Version
 
 
-def _has_user_code(stage: Stage) -> bool:
+def has_user_code(stage: Stage) -> bool:
     if stage.per_tile or any(
         is_recomputed(node) for item in stage.operands for node in iterate_nodes(item.expression)
     ):
@@ -29,7 +29,7 @@ def _has_user_code(stage: Stage) -> bool:
     return any(manifest.has_user_code or manifest.is_irreproducible for manifest in manifests)
 
 
-def _has_unverified_source(stage: Stage) -> bool:
+def has_unverified_source(stage: Stage) -> bool:
     """A task reports such a read too, but its report may have been lost with its node."""
     nodes = (node for operand in stage.operands for node in iterate_nodes(operand.expression))
     return any(type(node) is Source and not node.is_verified for node in nodes)
@@ -53,7 +53,7 @@ def keep_finished_blocks(entries: Iterable[Entry]) -> None:
                 not is_stable
                 or entry.properties
                 or entry.summary.properties
-                or _has_unverified_source(record.stage)
-                or _has_user_code(record.stage)
+                or has_unverified_source(record.stage)
+                or has_user_code(record.stage)
             ):
                 unstable.update(versions)

@@ -14,6 +14,7 @@ from reorder.node.scheduling.task import (
     Task,
     create_primary_task,
 )
+from reorder.node.scheduling.written_blocks import WrittenTask
 from reorder.primitives.stage import Stage
 from reorder.protocol.identifiers import SequenceNumber
 from reorder.protocol.messages import TaskKey
@@ -92,8 +93,15 @@ class LaunchBacklog:
             self._context.tree.launches.finish_command(launch.sequence)
 
     def _enumerate_tasks(self, launch: NodeLaunch) -> Iterator[PrimaryTask]:
+        skipped_blocks = launch.command.skipped_blocks
         for stage_index, block in _order_blocks(self._context, launch.descriptor.stages):
-            task = create_primary_task(launch, stage_index, block)
+            stage, mask = launch.descriptor.stages[stage_index], skipped_blocks.get(stage_index)
+            if not (mask and mask[block]):
+                task = create_primary_task(launch, stage_index, block)
+            elif stage.is_writer(launch.command.side_effects):
+                task = WrittenTask(launch, stage_index, stage, block)
+            else:
+                continue
             if launch.limit is None or task.key <= launch.limit:
                 yield task
             elif type(task) is not ReleaseTask:

@@ -28,6 +28,7 @@ class NodeLaunch:
         "context",
         "costs",
         "descriptor",
+        "has_writers",
         "limit",
         "open_count",
         "payloads",
@@ -44,6 +45,7 @@ class NodeLaunch:
         self.sequence = command.sequence
         self.descriptor: Descriptor = _decode_descriptor(command.descriptor)
         self.releases_blocks = any(stage.released is not None for stage in self.descriptor.stages)
+        self.has_writers = any(stage.is_writer(command.side_effects) for stage in self.descriptor.stages)
         self.payloads: dict[bytes, bytes | None] = {digest: payloads[digest] for digest in command.digests}
         self.context = context
         self.resolver = resolver
@@ -67,6 +69,13 @@ class NodeLaunch:
             )
             self._signatures[stage_index] = compute_signature(stage, environment)
         return self._signatures[stage_index]
+
+    def require_equal_objects(self) -> None:
+        """A task has printed, so an object from another run of it might contradict its text."""
+        for index, stage in enumerate(self.descriptor.stages):
+            if stage.keeps_object:
+                stage.keeps_object = False
+                self._stage_bytes.pop(index, None)
 
     def get_stage_bytes(self, stage_index: int) -> bytes:
         if stage_index not in self._stage_bytes:

@@ -61,6 +61,7 @@ from reorder.node.scheduling.task import (
     UploadTask,
 )
 from reorder.node.scheduling.uploads import UploadReceiver
+from reorder.node.scheduling.written_blocks import WrittenTask
 from reorder.node.transfer.events import InputResolved
 from reorder.node.transfer.resolver import BlockResolver
 from reorder.node.transfer.unnamed_buffers import BufferExchange
@@ -70,10 +71,12 @@ from reorder.protocol.bulk import ReleaseBuffers, Upload
 from reorder.protocol.cluster import Member, View
 from reorder.protocol.identifiers import SequenceNumber
 from reorder.protocol.messages import (
+    BlockListing,
     DefinePayloads,
     Dispatch,
     FaultKind,
     Free,
+    ListBlocks,
     Squash,
     StopEffects,
     TaskFault,
@@ -105,7 +108,7 @@ FETCH_FRACTION = 0.25
 """Share of the arena that remote inputs of admitted tasks may take."""
 _SUCCESS = TaskStatus.SUCCESS
 
-DriverMessage = Dispatch | DefinePayloads | Squash | StopEffects | Free | Upload
+DriverMessage = Dispatch | DefinePayloads | Squash | StopEffects | Free | ListBlocks | Upload
 Event = DriverMessage | PeerMessage | InputResolved | TaskFinished | ExecutorExited | Tick
 
 
@@ -138,6 +141,8 @@ class Scheduler:
         self._view: View | None = None
         self._barrier_sequences: list[SequenceNumber] = []
         """Of the StopEffects commands that wait for tasks to end."""
+        self._listing_sequences: list[SequenceNumber] = []
+        """Of the ListBlocks commands that wait for the writers of earlier epochs."""
 
     def begin_epoch(self, context: EpochContext, resolver: BlockResolver) -> None:
         """Call this before the uncommitted blocks of earlier epochs are discarded."""
@@ -146,6 +151,7 @@ class Scheduler:
         self._finished.begin_epoch()
         self._adopter.begin_epoch(context)
         self._barrier_sequences.clear()
+        self._listing_sequences.clear()
         exchange = self._exchange = BufferExchange(context)
         self._table.begin_epoch(context, exchange)
         self._owner = WorkOwner(
@@ -184,6 +190,7 @@ class Scheduler:
                 self._handle_input(cast(Task, event.consumer), event)
             case Dispatch():
                 launch = NodeLaunch(event, self._payloads, self._context, self._resolver)
+                self._table.recent_blocks.previous = []
                 if event.resumed_ids:
                     self._finished.resume_launch(launch)
                 self._table.backlog.add_launch(launch)
@@ -193,6 +200,8 @@ class Scheduler:
             case Free():
                 self._cache.forget_versions(event.version_ids)
                 self._finished.forget_versions(event.version_ids)
+            case ListBlocks():
+                self._listing_sequences.append(event.sequence)
             case Squash():
                 self._squash_count += 1
                 self._table.squash_tasks(event.key)
@@ -238,11 +247,20 @@ class Scheduler:
             else:
                 while self._barrier_sequences and not self.issue.get_stale_effect_tasks():
                     self._context.tree.barriers.finish_command(self._barrier_sequences.pop())
+                if self._listing_sequences and not table.has_stale_writer():
+                    self._finish_listings()
                 if self._backups.stragglers:
                     self._backups.close_stragglers()
                 self._thief.request_work()
                 self._result_sender.answer_requests(self._squash_count)
                 return self._take_actions() if table.actions else []
+
+    def _finish_listings(self) -> None:
+        tree = self._context.tree
+        if blocks := self._table.recent_blocks.previous:
+            tree.listings.append(BlockListing(self._context.index, {}, {}, list(blocks)))
+        while self._listing_sequences:
+            tree.replicas.finish_command(self._listing_sequences.pop())
 
     def _must_delay_effects(self) -> bool:
         """Whether the oldest ready task has effects, and must wait for a stale or an earlier task."""
@@ -343,7 +361,7 @@ class Scheduler:
             self._resolver.request_local_block(task, cast(Version, task.stage.base), task.block)
         elif type(task) is LossCheckTask:
             self._resolver.request_local_block(task, task.stage.outputs[0].version, task.block)
-        elif type(task) is not UploadTask:
+        elif type(task) not in (UploadTask, WrittenTask):
             reads = group_reads(task.stage.get_block_reads(task.block))
             targets = plan_part_targets(task, reads) if type(task) is BlockTask else {}
             for key, (version, region) in reads.items():
@@ -393,8 +411,19 @@ class Scheduler:
                 self._table.end_task(task)
             case UploadTask():
                 self._uploads.start_task(task)
+            case WrittenTask():
+                self._finish_written_task(task)
             case _:
                 self.issue.add_task(task)
+
+    def _finish_written_task(self, task: WrittenTask) -> None:
+        """The driver has counted it already, so it reports nothing."""
+        try:
+            task.create_markers()
+        except StorageFullError as error:
+            self._table.fail_allocation(task, error)
+        else:
+            self._table.end_task(task)
 
     def _start_alias(self, task: AliasTask) -> None:
         base = cast(Version, task.stage.base)
@@ -440,6 +469,7 @@ class Scheduler:
                 self._monitor_block(slot, task, tick.now)
         self._end_hung_refill(tick.now)
         self._cache.handle_tick(tick.now)
+        table.recent_blocks.handle_tick(tick.now)
         if table.tasks:
             self._owner.handle_tick()
             self._backups.handle_tick(tick)

@@ -35,11 +35,13 @@ from reorder.node.scheduling.task import (
     Task,
     UploadTask,
 )
+from reorder.node.scheduling.written_blocks import RecentBlocks
 from reorder.node.transfer.unnamed_buffers import BufferExchange
 from reorder.primitives.input_keys import has_tile_keys
 from reorder.protocol.messages import (
     FIRST_TASK_KEY,
     RESULT_CHANNEL,
+    STREAM_CHANNELS,
     FaultKind,
     TaskFault,
     TaskKey,
@@ -65,6 +67,7 @@ class TaskTable:
         self.splits: dict[BlockTask, SplitBlock] = {}
         """By the task of the block, until it and all its subtasks have ended."""
         self.actions: list[Action] = []
+        self.recent_blocks = RecentBlocks()
 
     def begin_epoch(self, context: EpochContext, exchange: BufferExchange) -> None:
         if self.tasks:
@@ -74,6 +77,7 @@ class TaskTable:
 
     def end_epoch(self) -> None:
         """Cancel every task. Those that run continue to the end of their tile, for the replay to adopt."""
+        self.recent_blocks.end_epoch()
         detached_tasks = set()
         for slot, task in self._issue.running.items():
             if task.state is DETACHED:
@@ -218,6 +222,10 @@ class TaskTable:
         tree = task.launch.context.tree
         for channel, text in outputs:
             self.reporter.report_output(task, channel, text)
+        if task.launch.has_writers:
+            self.recent_blocks.add_task(task, summary, outputs)
+            if any(item[0] in STREAM_CHANNELS for item in outputs):
+                task.launch.require_equal_objects()
         tile_count = task.tile_count - task.reported_count
         tree.record_summary(
             task.key,
@@ -307,6 +315,8 @@ class TaskTable:
         """The executor of a cancelled task has stopped, with result or by exiting."""
         if task.state is DETACHED and result is not None and has_finished_tiles(result) and result.input_keys:
             self._keep_detached_result(task, result)
+        if result is not None and result.status == TaskStatus.SUCCESS and _is_stale_writer(task):
+            self.recent_blocks.add_task(task, result.summary, result.outputs)
         task.set_state(CANCELLED)
         if (
             isinstance(task, Subtask)
@@ -328,6 +338,11 @@ class TaskTable:
                 self.split_block(task).add_run(task, result)
                 self._close_cancelled_split(task)
 
+    def has_stale_writer(self) -> bool:
+        """Return whether a writer of an earlier epoch may still finish its block."""
+        running = self._issue.running.values()
+        return any(_is_stale_writer(task) and not task.attempt.is_killed for task in running)
+
     def end_task(self, task: Task) -> None:
         task.set_state(FINISHED)
         self._release_task(task)
@@ -343,6 +358,12 @@ class TaskTable:
     def _release_task(task: Task) -> None:
         task.release_buffers()
         task.launch.resolver.release_inputs(task)
+
+
+def _is_stale_writer(task: Task) -> bool:
+    launch = task.launch
+    is_writer = type(task) is BlockTask and task.stage.is_writer(launch.command.side_effects)
+    return is_writer and not launch.context.is_current
 
 
 def _can_outlive_epoch(task: Task) -> bool:
