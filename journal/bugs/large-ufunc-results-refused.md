@@ -8,7 +8,7 @@
 - **Fix:** A NumPy ufunc with `where=` and one output is an ordinary elementwise function. If the result of another call on a file does not fit,
   it is a blockwise kernel: an expression if it cannot fail, and otherwise run at its line and kept as digests, like `map_blocks`.
   One further launch assigns all arrays of `out=`.
-- **Open:** Such a call on stored arrays is still refused if its result does not fit.
+  Calls on stored arrays [followed later](large-assignments-refused.md).
 - **Failed attempts:** Leaving that result an expression was undone, because a loop of `special.expit(x, out=x)` then took
   exponential time (`scipy_ufunc_with_out_in_loop_hangs`), as did one of `x = special.xlog1py(x, x)`.
 - **Cost:** None for results that fit. A consumer of one of several outputs computes all of them.

@@ -55,7 +55,6 @@ def test_out_of_other_ufuncs_needs_no_storage(cluster, tmp_path, function):
         np.testing.assert_array_equal(function(array), function(VALUES.copy()))
 
 
-@pytest.mark.xfail(strict=True, raises=ro.ClusterMemoryError, reason="the assignment stores its result")
 def test_update_of_a_stored_array_needs_no_storage(cluster):
     with connect_with_capacity(cluster, 1.4):
         array = ro.asarray(VALUES, chunks=(2, 20, 24))

@@ -110,14 +110,19 @@ def add_or_defer_stage(
     return launch.add_stage(loop, kernel, operands, outputs, takes_context=takes_context, per_tile=per_tile)
 
 
-def discard_unfit_stages(launch: Launch, first_index: int, results: Sequence[Expression]) -> bool:
-    """If launch would be refused, remove its stages from first_index on, and return True."""
+def can_admit_stages(launch: Launch, results: Sequence[Expression]) -> bool:
+    """Return whether the stages of launch fit, if results are all that it keeps of them."""
     session = cast(Session, launch.session)
     if count_peak_bytes(launch.stages) <= session.get_free_bytes():
-        return False
+        return True
     values = [Value(result, (), launch.origin) for result in results]
     nbytes = count_bytes_per_copy(launch.stages, values, session.channel.limits.replica_count)
-    if get_policy(launch).can_store(nbytes) or raises_on_floating_point():
+    return get_policy(launch).can_store(nbytes)
+
+
+def discard_unfit_stages(launch: Launch, first_index: int, results: Sequence[Expression]) -> bool:
+    """If launch would be refused, remove its stages from first_index on, and return True."""
+    if can_admit_stages(launch, results) or raises_on_floating_point():
         return False
     del launch.stages[first_index:]
     launch.reported_operands = {

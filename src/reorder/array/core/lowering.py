@@ -29,6 +29,8 @@ from reorder.primitives.expressions import (
     Stored,
     get_nbytes,
     has_source,
+    is_map,
+    iterate_nodes,
 )
 from reorder.primitives.masks import convert_unmasked
 from reorder.primitives.payload import Payload, pack_importable, pack_object_array
@@ -158,7 +160,12 @@ def keep_unstored(launch: Launch, expression: Expression, tiles: Grid) -> Expres
         return None
     if policy.can_store(get_nbytes(expression)) or not can_defer_functions(expression):
         return None
-    return replace(fold_expression(defer_functions(expression, launch.origin)), cells=tiles)
+    return make_streamed(defer_functions(expression, launch.origin), tiles)
+
+
+def make_streamed(formula: Expression, tiles: Grid) -> Expression:
+    """Return a form of formula that the policy treats like a file, so that its results stay expressions."""
+    return formula if has_source(formula) else replace(fold_expression(formula), cells=tiles)
 
 
 def check_unstored(launch: Launch, expression: Expression, tiles: Grid) -> Expression | None:
@@ -167,6 +174,9 @@ def check_unstored(launch: Launch, expression: Expression, tiles: Grid) -> Expre
         get_nbytes(expression)
     ):
         return None
+    maps = filter(is_map, iterate_nodes(expression))
+    if expression.dtype.hasobject or any(node.instructions[0].function.get_manifest() for node in maps):
+        return None
     with np.errstate(all="ignore"):
         formula = compact_expression(launch, expression)
     if get_policy(launch).is_oversized(formula):
@@ -174,7 +184,7 @@ def check_unstored(launch: Launch, expression: Expression, tiles: Grid) -> Expre
     operands = [Operand(expression, make_identity_axes(len(tiles)))]
     launch.add_stage(launch.plan_loop(tiles, operands), pack_cached(discard_values), operands, ())
     launch.regrouped_stage = launch.stages[-1]
-    return formula if has_source(formula) else replace(fold_expression(formula), cells=tiles)
+    return make_streamed(formula, tiles)
 
 
 def store_expression(launch: Launch, expression: Expression, tiles: Grid, **partial_write: Any) -> Expression:

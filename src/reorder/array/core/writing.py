@@ -10,20 +10,24 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
+from reorder.array.core.lazy_results import can_admit_stages
 from reorder.array.core.lowering import (
     Input,
+    check_unstored,
     compact_expression,
     convert_input,
     defer_expression,
     find_session,
     keep_unstored,
     load_input,
+    make_streamed,
     pack_cached,
     store_expression,
 )
 from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.redistribution import get_policy
 from reorder.array.core.safety import is_safe_cast
+from reorder.array.core.scratch_results import export_unfit_expression
 from reorder.array.core.views import (
     ComponentView,
     Shape,
@@ -40,11 +44,12 @@ from reorder.primitives.expressions import (
     Overlay,
     Stored,
     get_nbytes,
+    get_versions,
     has_source,
     make_map,
 )
 from reorder.primitives.remote import has_missing_source
-from reorder.protocol.grid import Grid, Region, decode_chunks
+from reorder.protocol.grid import Grid, Region, find_chunk_range, get_bounds
 from reorder.protocol.version import encode_dtype
 
 _prefers_patches = ContextVar("prefers_patches", default=False)
@@ -73,6 +78,12 @@ def should_keep_patches(base: Expression) -> bool:
     return _prefers_patches.get() or has_source(base)
 
 
+def can_store_write(launch: Launch, base: Expression, region: Region) -> bool:
+    """Return whether the blocks fit that a write to region of base replaces."""
+    nbytes = _count_block_bytes(base, region) if type(base) is Stored else get_nbytes(base)
+    return get_policy(launch).can_store(nbytes)
+
+
 def merge_patches(array: Array) -> None:
     """Store the result of writes under prefer_patches, if its changed blocks fit. No value changes."""
     value = array.register.get_value()
@@ -98,8 +109,8 @@ def _count_block_bytes(stored: Stored, region: Region) -> int:
     """Return the size of the blocks of stored that intersect region."""
     element_count = 1
     for runs, (start, stop) in zip(stored.version.blocks, region, strict=True):
-        edges = np.cumsum([0, *decode_chunks(runs)])
-        element_count *= int(edges[edges >= stop].min() - edges[edges <= start].max())
+        first, end = find_chunk_range(bounds := get_bounds(runs), start, stop)
+        element_count *= bounds[end] - bounds[first]
     return element_count * stored.dtype.itemsize
 
 
@@ -155,7 +166,7 @@ def write_expression(launch: Launch, target: Array, value: Expression, region: R
     current, policy = target.register.get_value().expression, get_policy(launch)
     is_partial = target.size < prod(target.register_shape)
     if is_partial and should_keep_patches(current):
-        write_deferred(launch, target, prepare_patch(launch, value, target.tiles))
+        write_deferred(launch, target, prepare_patch(launch, target, value, target.tiles))
     elif (
         not is_partial
         and policy.can_defer_assignment(current, value)
@@ -163,47 +174,85 @@ def write_expression(launch: Launch, target: Array, value: Expression, region: R
         and not policy.should_store_copy(deferred)
     ):
         write_deferred(launch, target, deferred)
+    elif stored := _store_if_fitting(launch, target, *_assign_view(target, value, region)):
+        launch.assign(target.register, stored, is_write=True)
+    elif is_partial:
+        write_deferred(launch, target, prepare_patch(launch, target, value, target.tiles))
     else:
-        _store_assignment(launch, target, *_assign_view(target, value, region))
+        _overwrite_unfit_array(launch, target, _assign_view(target, value, None)[0])
 
 
 def write_patches(launch: Launch, target: Array, patches: Sequence[Patch]) -> None:
-    """Assign patches, which come from prepare_patch, to the file-backed target."""
+    """Assign patches, which come from prepare_patch, to target."""
     write_deferred(launch, target, _add_patches(target.get_expression(), patches))
 
 
 def write_deferred(launch: Launch, target: Array, value: Expression) -> None:
     """Make value, in which nothing can fail, the value of target. It is stored only if it is oversized."""
-    result = compact_expression(launch, _assign_view(target, value, None)[0])
-    if get_policy(launch).is_oversized(result):
-        _store_assignment(launch, target, result, None)
-    else:
-        launch.assign(target.register, result, is_write=True)
+    result, policy = compact_expression(launch, _assign_view(target, value, None)[0]), get_policy(launch)
+    if policy.is_oversized(result):
+        tiles = target.register.get_value().tiles
+        is_stored = has_source(result) or policy.can_store(get_nbytes(result))
+        result = _store_whole_array(launch, result, tiles) if is_stored else make_streamed(result, tiles)
+    launch.assign(target.register, result, is_write=True)
 
 
-def _store_assignment(launch: Launch, target: Array, result: Expression, region: Region | None) -> None:
+def _store_if_fitting(
+    launch: Launch, target: Array, result: Expression, region: Region | None
+) -> Expression | None:
+    """Return result, the new value of the register of target, as a stored array, unless that is refused."""
     current = target.register.get_value()
+    if type(result) is Stored and not target.views:
+        return result
+    can_share_blocks = region is not None and type(current.expression) is Stored
+    if not (can_share_blocks or result.dtype.hasobject or get_policy(launch).can_store(get_nbytes(result))):
+        return None
+    stored = store_expression(launch, result, current.tiles, written_region=region, base=current.expression)
+    if can_share_blocks and type(stored) is Stored and not can_admit_stages(launch, [stored]):
+        launch.stages.pop()
+        return None
+    return stored
+
+
+def _overwrite_unfit_array(launch: Launch, target: Array, result: Expression) -> None:
+    """Make result, which cannot be stored, the value of the register of target.
+
+    Scratch comes before an expression that reads a source, which the array may not have depended on.
+    """
+    tiles = target.register.get_value().tiles
+    value = keep_unstored(launch, result, tiles) or export_unfit_expression(launch, result, tiles)
+    if value is None and not has_missing_source(result):
+        value = defer_expression(launch, result) or check_unstored(launch, result, tiles)
+    launch.assign(target.register, value or _store_whole_array(launch, result, tiles), is_write=True)
+
+
+def _store_whole_array(launch: Launch, result: Expression, tiles: Grid) -> Expression:
     if has_missing_source(result):
         launch.refusal_reason = (
             "The assignment stores the whole array, because a later client could not open its source. "
             "Use np.where, assign to a selection that fits, or copy the array to a store with a path or a URL"
         )
-    if target.views or type(result) is not Stored:
-        shares_blocks = region is not None and type(current.expression) is Stored
-        unstored = None if shares_blocks else keep_unstored(launch, result, current.tiles)
-        result = unstored or store_expression(
-            launch, result, current.tiles, written_region=region, base=current.expression
-        )
-    launch.assign(target.register, result, is_write=True)
+    return store_expression(launch, result, tiles)
 
 
-def prepare_patch(launch: Launch, patch: Expression, tiles: Grid) -> Expression:
-    """Return the form in which a file-backed array keeps patch. Whatever can fail in it runs in launch."""
+def prepare_patch(launch: Launch, target: Array, patch: Expression, tiles: Grid) -> Expression:
+    """Return the form in which target keeps patch. Whatever can fail in it runs in launch."""
+    policy, nbytes, current = get_policy(launch), get_nbytes(patch), target.register.get_value().expression
     # A write to a stored array raises the read errors of its value.
-    deferred = None if _prefers_patches.get() and has_source(patch) else defer_expression(launch, patch)
-    if deferred is not None and not get_policy(launch).should_store_patch(deferred):
+    must_read_source = has_source(patch) and (
+        _prefers_patches.get()
+        or (not has_source(current) and bool(get_versions(current)) and policy.should_store_result(nbytes))
+    )
+    deferred = None if must_read_source else defer_expression(launch, patch)
+    if deferred is not None and not (policy.should_store_patch(deferred) and policy.can_store(nbytes)):
         return deferred
-    return patch if type(patch) is Stored else store_expression(launch, patch, tiles)
+    if type(patch) is Stored:
+        return patch
+    return (
+        export_unfit_expression(launch, patch, tiles)
+        or check_unstored(launch, patch, tiles)
+        or store_expression(launch, patch, tiles)
+    )
 
 
 def _add_patches(base: Expression, patches: Sequence[Patch]) -> Overlay:

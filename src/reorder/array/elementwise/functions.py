@@ -137,7 +137,7 @@ def apply_elementwise(
             shape, encode_dtype(dtype), _buffer_misaligned(launch, children, shape, tiles), function
         )
         expression = function_node if out is None else cast_expression(function_node, out.dtype)
-        if not function.get_manifest() and (checked := check_unstored(launch, expression, tiles)):
+        if checked := check_unstored(launch, expression, tiles):
             if out is None:
                 return create_array(launch, checked, tiles)
             write_deferred(launch, out, checked)

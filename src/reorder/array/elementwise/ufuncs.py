@@ -40,7 +40,6 @@ from reorder.array.elementwise.functions import (
     store_output,
 )
 from reorder.driver.call_site import raises_on_floating_point
-from reorder.primitives.expressions import has_source
 from reorder.primitives.payload import Payload, pack_object
 
 _COMPARISONS: dict[np.ufunc, Callable[[Any, Any], Any]] = {np.equal: operator.eq, np.not_equal: operator.ne}
@@ -190,18 +189,11 @@ def _needs_recomputation(
     arrays = [
         value for value in (*values, *out) if value is not None and type(value) not in WEAK_SCALAR_TYPES
     ]
-    return _is_unfit_file_result(
-        arrays, [target.dtype for target in out if target is not None] or plan.dtypes
-    )
+    return _is_unfit_result(arrays, [target.dtype for target in out if target is not None] or plan.dtypes)
 
 
-def _is_unfit_file_result(operands: Sequence[Any], dtypes: Sequence[np.dtype[Any]]) -> bool:
-    """Return whether operands read a file, and one result of their broadcast shape per dtype does not fit.
-
-    Stored operands are excluded, because a loop of x = f(x, x) on them would take exponential time.
-    """
-    if not any(isinstance(value, Array) and has_source(value.get_expression()) for value in operands):
-        return False
+def _is_unfit_result(operands: Sequence[Any], dtypes: Sequence[np.dtype[Any]]) -> bool:
+    """Return whether one result per dtype, of the broadcast shape of operands, does not fit."""
     size = prod(broadcast_shapes(*(value.shape for value in operands)))
     policy = MaterializationPolicy(find_session(operands))
     return not policy.can_store(size * sum(dtype.itemsize for dtype in dtypes))
@@ -245,8 +237,13 @@ def _apply_general_ufunc(
     kernel = _pack_ufunc_call(
         lambda *blocks: _call_masked_ufunc(*arguments, *blocks), _capture_special_errors(ufunc)
     )
-    if _is_unfit_file_result(operands, dtypes := [value.dtype for value in initial]):
+    if _is_unfit_result(operands, dtypes := [value.dtype for value in initial]):
         kernel = pack_kernel(_call_masked_ufunc, *arguments) if _is_numpy_ufunc(ufunc) else kernel
+        if where is True and shape == broadcast_shapes(
+            *(value.shape for value in operands[1 + ufunc.nout :])
+        ):
+            # No element of out remains, so the result need not keep or compute its old value.
+            operands[1 : 1 + ufunc.nout] = [np.zeros((), dtype) for dtype in dtypes]
         return _apply_unstored_ufunc(ufunc.__name__, kernel, operands, out, dtypes, is_safe)
     with find_session(operands).begin_launch(ufunc.__name__, fallible=not is_safe) as launch:
         tiles = choose_tiles(operands, shape)

@@ -33,7 +33,7 @@ def defer_assignment(
 
     def resolve_cast(expression: Expression) -> Expression:
         value_tiles = fit_tiles(expression.shape, launch.session.cluster_shape.max_block_elements)
-        return prepare_patch(launch, expression, value_tiles) if has_map(expression) else expression
+        return prepare_patch(launch, target, expression, value_tiles) if has_map(expression) else expression
 
     operands = [Operand(resolve_cast(operand.expression), operand.axes) for operand in operands]
     results = defer_kernel(launch, kernel, tiles, operands, [output], takes_context=True, is_checked=True)

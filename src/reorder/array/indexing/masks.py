@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from reorder.array.core.array import Array
 from reorder.array.core.lazy_results import add_or_defer_stage
 from reorder.array.core.lowering import Input, create_array, find_session, load_input, pack_cached
+from reorder.array.core.redistribution import get_policy
 from reorder.array.core.views import Shape, reshape_expression, transpose_expression
 from reorder.array.core.writing import begin_write, load_value, write_expression
 from reorder.array.indexing.lazy_assignment import defer_assignment
@@ -111,9 +112,10 @@ def assign_masked(target: Array, axis: int, mask: Input, value: Input) -> None:
             operands = [*_load_flattened(launch, target, axis, mask, tiles), Operand(source, axes)]
             output = OutputSpec(get_grid_shape(tiles), target.dtype, operands[0].axes)
             kernel = pack_cached(_expand_block, axis)
-            if has_source(operands[0].expression) and defer_assignment(
-                launch, target, kernel, tiles, operands, output
-            ):
+            is_unstored = has_source(operands[0].expression) or not get_policy(launch).can_store(
+                target.nbytes
+            )
+            if is_unstored and defer_assignment(launch, target, kernel, tiles, operands, output):
                 return
             loop = launch.plan_loop(tiles, operands)
             (stored,) = launch.add_stage(loop, kernel, operands, [output], takes_context=True)

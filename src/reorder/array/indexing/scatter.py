@@ -22,6 +22,7 @@ from reorder.array.core.views import (
 from reorder.array.core.writing import (
     Patch,
     begin_write,
+    can_store_write,
     load_value,
     prepare_patch,
     should_keep_patches,
@@ -81,7 +82,8 @@ def scatter_points(
         if not target.size:
             return
         base = target.get_expression()
-        if should_keep_patches(base) and not distributed:
+        is_unstored = should_keep_patches(base) or not can_store_write(launch, base, region)
+        if is_unstored and not distributed:
             host_indices = {axis: np.asarray(index) for axis, index in checked.items()}
             spans = find_spans(tuple(index.shape for index in host_indices.values()))
             if prod(point_shape) <= (MAX_POINT_PATCHES if spans is None else MAX_OUTER_PATCHES):
@@ -122,7 +124,7 @@ def scatter_points(
         ]
         kernel = pack_cached(_scatter_block, tuple(checked), target.shape)
         output = OutputSpec(target.shape, target.dtype, identity)
-        if has_source(base) and defer_assignment(
+        if (has_source(base) or not can_store_write(launch, base, region)) and defer_assignment(
             launch, target, kernel, make_unit_tiles(target.shape), operands, output
         ):
             return
@@ -149,7 +151,7 @@ def _patch_points(
     kept = [axis for axis in range(target.ndim) if axis not in points]
     kept_tiles, count = [target.tiles[axis] for axis in kept], len(next(iter(points.values())))
     tiles = (*kept_tiles[:result_axis], ((count, 1),), *kept_tiles[result_axis:])
-    source = prepare_patch(launch, reshape_expression(source, get_grid_shape(tiles)), tiles)
+    source = prepare_patch(launch, target, reshape_expression(source, get_grid_shape(tiles)), tiles)
     order = tuple(
         -1 if axis in points else kept.index(axis) + (kept.index(axis) >= result_axis)
         for axis in range(target.ndim)
@@ -185,7 +187,7 @@ def _blend_outer(
         indices[axis].size if axis in indices else length for axis, length in enumerate(target.shape)
     )
     source = reshape_expression(transpose_expression(source, order), shape)
-    source = prepare_patch(launch, source, fit_tiles(shape, get_tile_elements(target.tiles)))
+    source = prepare_patch(launch, target, source, fit_tiles(shape, get_tile_elements(target.tiles)))
     if all((np.diff(index.ravel()) == 1).all() for index in indices.values()):
         starts = tuple(int(indices[axis].min()) if axis in indices else 0 for axis in range(target.ndim))
         write_patches(launch, target, [Patch(source, starts, (1,) * target.ndim)])
