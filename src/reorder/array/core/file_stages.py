@@ -9,10 +9,11 @@ from reorder.array.core.array import Array
 from reorder.array.core.lazy_results import count_output_bytes
 from reorder.array.core.lowering import create_array
 from reorder.array.core.recomputed_results import Retention, add_digest_stage, choose_retention
+from reorder.array.core.redistribution import get_policy
 from reorder.array.core.scratch_results import (
+    can_export_tile,
     export_unfit_result,
     should_forward_spilled_result,
-    should_prefer_scratch,
     try_forwarding,
 )
 from reorder.driver.frontend.forwarding import NotForwardedError
@@ -23,6 +24,7 @@ from reorder.errors import ScratchConflictError, UnrepeatableResultError
 from reorder.primitives.expressions import Expression, has_rechunk
 from reorder.primitives.payload import Payload
 from reorder.primitives.stage import Operand, make_identity_axes
+from reorder.primitives.tiling import get_tile_elements
 from reorder.protocol.grid import Grid
 
 MAX_SCRATCH_CONFLICTS = 3
@@ -66,13 +68,19 @@ def launch_stage(
 
 
 def _choose_retention(launch: Launch, kernel: Payload, plan: StagePlan) -> Retention:
-    """Values that cannot be stored go to scratch, if there is one."""
+    """Values that cannot be stored go to scratch, if there is one and a node can hold one of their tiles."""
     operands, nbytes = plan[1], count_output_bytes(plan[2])
-    if not launch.fallible or (
-        should_prefer_scratch(launch, nbytes) and not try_forwarding(launch, kernel, operands)
+    if not launch.fallible:
+        return Retention.VALUES
+    sizes = [get_tile_elements(tiles) * spec.dtype.itemsize for spec, tiles in zip(*plan[2:], strict=True)]
+    can_export = can_export_tile(launch, sum(sizes))
+    if (
+        can_export
+        and not get_policy(launch).can_store(nbytes)
+        and not try_forwarding(launch, kernel, operands)
     ):
         return Retention.VALUES
-    retention = choose_retention(launch, kernel, plan[0], operands, nbytes)
+    retention = choose_retention(launch, kernel, plan[0], operands, nbytes, can_export)
     if retention is Retention.VALUES and should_forward_spilled_result(launch, nbytes):
         return Retention.DIGESTS if try_forwarding(launch, kernel, operands) else retention
     if retention is Retention.VALUES and any(has_rechunk(operand.expression) for operand in operands):

@@ -44,11 +44,11 @@ class Retention(Enum):
     """The values fit in the cluster as a whole, and not on its fullest node."""
     DIGESTS = auto()
     DIGESTS_IF_POSSIBLE = auto()
-    """The values would just fit, so they are stored if the function proves not to be reproducible."""
+    """The values barely fit, on the nodes or in scratch. They are kept if the function proves to vary."""
 
 
 def choose_retention(
-    launch: Launch, kernel: Payload, tiles: Grid, operands: Sequence[Operand], nbytes: int
+    launch: Launch, kernel: Payload, tiles: Grid, operands: Sequence[Operand], nbytes: int, can_export: bool
 ) -> Retention:
     """Decide for results of nbytes. This may wait until earlier launches have freed their storage."""
     session = cast(Session, launch.session)
@@ -56,7 +56,7 @@ def choose_retention(
     if nbytes <= MAX_STORED_FRACTION * session.get_free_bytes():
         return Retention.VALUES
     is_forwarded = session.queue.is_predicting or session.forwarder.exported_origin is launch.origin
-    if session.scratch.is_enabled and not is_forwarded:
+    if can_export and not is_forwarded:
         return Retention.VALUES
     if nbytes < MIN_RESULT_DIGESTS * DIGEST_DTYPE.itemsize * count_tiles(tiles):
         return Retention.VALUES
@@ -68,7 +68,7 @@ def choose_retention(
     fraction = MAX_STORED_FRACTION if any(has_source(item.expression) for item in operands) else 1
     if not session.forwarder.awaits_consumer and session.admission.reclaim_storage(int(nbytes / fraction)):
         return Retention.VALUES
-    if nbytes > session.get_free_bytes():
+    if nbytes > session.get_free_bytes() and can_export == session.scratch.is_enabled:
         return Retention.DIGESTS
     return Retention.DIGESTS_IF_POSSIBLE
 

@@ -4,12 +4,14 @@ from collections.abc import Container, Sequence
 from typing import cast
 
 from reorder.array.core.redistribution import get_policy, plan_blocks
+from reorder.driver.core.limits import USABLE_STORAGE_FRACTION
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch
 from reorder.primitives.expressions import Expression, Source, get_nbytes, iterate_nodes
 from reorder.primitives.payload import Payload
 from reorder.primitives.recomputation import get_digest_version, is_recomputed
 from reorder.primitives.stage import Operand
+from reorder.primitives.tiling import get_tile_elements, subdivide_tiles
 from reorder.protocol.grid import Grid
 from reorder.protocol.version import Version
 
@@ -18,9 +20,14 @@ def _get_session(launch: Launch) -> Session:
     return cast(Session, launch.session)
 
 
-def should_prefer_scratch(launch: Launch, nbytes: int) -> bool:
-    """Return whether a function's result of nbytes should go to scratch instead of being computed again."""
-    return _get_session(launch).scratch.is_enabled and not get_policy(launch).can_store(nbytes)
+def can_export_tile(launch: Launch, tile_bytes: int) -> bool:
+    """Return whether there is scratch, and a node can hold tile_bytes of outputs until they are written."""
+    session = _get_session(launch)
+    if not session.scratch.is_enabled:
+        return False
+    # Admission counts the block against the cluster, and its node against all of its own storage.
+    factor = max(1, USABLE_STORAGE_FRACTION * session.cluster_shape.node_count)
+    return get_policy(launch).can_store(int(factor * tile_bytes / session.channel.limits.replica_count))
 
 
 def should_forward_spilled_result(launch: Launch, nbytes: int) -> bool:
@@ -95,6 +102,8 @@ def export_rechunk(launch: Launch, expression: Expression, tiles: Grid) -> Expre
 
 
 def _export_expression(launch: Launch, expression: Expression, tiles: Grid) -> Expression | None:
+    if not can_export_tile(launch, (tile_size := get_tile_elements(tiles)) * expression.dtype.itemsize):
+        tiles = subdivide_tiles(tiles, -(-tile_size // launch.session.cluster_shape.max_block_elements))
     result = launch.evaluate(expression, tiles)
     if _get_session(launch).scratch.export_stage(launch):
         return result
