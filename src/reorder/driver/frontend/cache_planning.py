@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from reorder.driver.core.cached_versions import WORKING_BYTES_FACTOR
 from reorder.driver.entry import CachedResult
 from reorder.driver.frontend.cached_selections import align_take, separate_points
+from reorder.driver.frontend.failed_launch import OriginalOperands
 from reorder.driver.frontend.passes import PassPlanner, count_shared_bytes, find_shared_reads
 from reorder.driver.frontend.progressive_release import ReleasePlan, ReplacementHistory, plan_release
 from reorder.driver.frontend.rechunk_planning import get_slab_axis, plan_slab_stage, split_rechunk
@@ -226,7 +227,7 @@ class CachePlanner:
         if can_fill:
             for node in self._find_candidates(stage):
                 stage = self._fill_cache(stage, node)
-        self._append_stage(stage, reported or original.operands)
+        self._append_stage(stage, reported or OriginalOperands(original.operands))
         if original is self._launch.regrouped_stage:
             self._launch.regrouped_stage = stage
 
@@ -300,7 +301,7 @@ class CachePlanner:
             (operand,) = stage.operands
             versions.append(self._make_version(operand.expression, stage.loop, operand.axes))
             stage.outputs = (Output(versions[-1], operand.axes),)
-            self._append_stage(self._read_cache(stage), (operand,))
+            self._append_stage(self._read_cache(stage), OriginalOperands([operand]))
             self._slab_bytes = max(self._slab_bytes, versions[-1].nbytes)
         values: Expression = Stored(versions[0])
         if len(versions) > 1:
@@ -404,7 +405,7 @@ class CachePlanner:
             fill = self._plan_fill(part, stage)
         (operand,) = fill.operands
         self._add_item(original, fill.outputs[0].version)
-        self._append_stage(fill, (Operand(self.fills[-1].get_original(), operand.axes),))
+        self._append_stage(fill, OriginalOperands([Operand(self.fills[-1].get_original(), operand.axes)]))
         return self._substitute_item(stage, self.fills[-1])
 
     def _substitute_item(self, stage: Stage, item: CacheItem) -> Stage:

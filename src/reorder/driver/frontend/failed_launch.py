@@ -31,7 +31,7 @@ ANCHOR_DTYPE = np.dtype([("reorder_anchor", bool)])
 
 
 class OriginalOperands(tuple[Operand, ...]):
-    """Reported operands that have the values of a stage's own, which read a temporary array in scratch."""
+    """Reported operands that have the values of a stage's own, which read the cache or scratch."""
 
     __slots__ = ()
 
