@@ -46,6 +46,26 @@ def reduce_windows(draw):
     return getattr(rolling, name)(*arguments, **draw.draw_options(keep_attrs=[True, False]))
 
 
+@register_property("Variable._shift_one_dim", "Variable.pad", "Variable.rolling_window")
+def extend_mask(draw):
+    mask = draw.distribute(draw.draw_dataset()).t > 0
+    options = draw.draw_options(fill_value=[True, False])
+    if draw.is_reference and not options:  # xarray would return Python objects.
+        mask = mask.astype(float)
+    return [
+        mask.shift(time=draw.draw_integer(-2, 3), **options),
+        mask.pad(y=1, constant_values=options.get("fill_value")),
+        mask.rolling(time=2).construct("window", **options),
+    ]
+
+
+@register_property("merge.unique_variable")
+def merge_periods(draw):
+    dataset = draw.draw_dataset()
+    periods = dataset.isel(time=slice(draw.draw_integer(1, 4), None)), dataset.isel(time=slice(4))
+    return xr.merge(list(map(draw.distribute, periods)), compat="no_conflicts", join="outer")
+
+
 @register_property("missing.interp", seed_count=20)
 def interpolate(draw):
     data = draw.draw_object(["f8", "f4", "i4"]).assign_coords(y=lambda item: np.arange(item.sizes["y"]) / 2)

@@ -28,6 +28,8 @@ FEATURES = (
     Feature(f"{_PACKAGE}.groupby", "groupby and resample"),
     Feature(f"{_PACKAGE}.indexing", "idxmax and idxmin"),
     Feature(f"{_PACKAGE}.locks", "releasing file locks after Ctrl-C"),
+    Feature(f"{_PACKAGE}.merging", "merge"),
+    Feature(f"{_PACKAGE}.padding", "shift and pad of Booleans"),
     Feature(f"{_PACKAGE}.other_managers", "combining with Dask arrays"),
     Feature(f"{_PACKAGE}.published_arrays", "selections in a read-only client"),
     Feature(f"{_PACKAGE}.rolling", "rolling"),
