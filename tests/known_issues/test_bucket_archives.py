@@ -5,9 +5,7 @@ import pytest
 import zarr
 
 import reorder as ro
-from benchmarks.harness.processes import MemorySampler
 from reorder.protocol import link
-from tests.capacity_support import VALUES, connect_with_capacity
 from tests.integration.stores.conftest import options, url  # noqa: F401
 from tests.support import parametrize_trigger
 
@@ -24,17 +22,3 @@ def test_archive_with_many_chunks_fits_in_the_catalog(options, url, monkeypatch,
         array = ro.from_zarr(url, storage_options=options)
         client.sync()
         assert array[7] == values[7]
-
-
-@parametrize_trigger("the node's budget has no share for s3fs in each executor")
-def test_node_that_copies_an_archive_stays_within_memory_limit(options, url, tmp_path, has_trigger):  # noqa: F811
-    root, store_options = (url, {"storage_options": options}) if has_trigger else (tmp_path, {})
-    zarr.create_array(f"{root}/archive", data=VALUES, chunks=(1, 20, 24), **store_options)
-    with (
-        ro.LocalCluster(1, executors_per_node=4, memory_limit=(memory_limit := 256 << 20)) as cluster,
-        connect_with_capacity(cluster, 100),
-        MemorySampler(list(cluster.node_pids)) as sampler,
-    ):
-        archive = ro.from_zarr(f"{root}/archive", **store_options)
-        ro.to_zarr(archive.map_blocks(np.negative, dtype=float), f"{root}/output", **store_options)
-    assert sampler.peak_bytes <= memory_limit

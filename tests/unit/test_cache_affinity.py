@@ -27,6 +27,7 @@ def queue():
         is_waiting=lambda: False,
         reserve_memory=lambda task, running: True,
         end_reservation=lambda: None,
+        clients=SimpleNamespace(filter_slots=lambda task, slots: slots, record_slot=lambda task, slot: None),
     )
     queue = IssueQueue(2, budget)
     add_task(queue, 1, 0, b"u")

@@ -122,13 +122,16 @@ def test_missing_object_is_raised_at_the_line_of_a_function(series, options, url
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("is_remote", [False, pytest.param(True, marks=MARK_OPEN)])
-def test_node_with_scratch_stays_within_memory_limit(options, url, tmp_path, is_remote):
+@pytest.mark.parametrize(
+    ("is_remote", "memory_limit"),
+    [(False, 256 << 20), (True, 256 << 20), pytest.param(True, 96 << 20, marks=MARK_OPEN)],
+)
+def test_node_with_scratch_stays_within_memory_limit(options, url, tmp_path, is_remote, memory_limit):
     settings = (
         {"scratch": url, "scratch_options": options} if is_remote else {"scratch": tmp_path / "scratch"}
     )
     with (
-        ro.LocalCluster(1, executors_per_node=2, memory_limit=(memory_limit := 256 << 20)) as cluster,
+        ro.LocalCluster(1, executors_per_node=2, memory_limit=memory_limit) as cluster,
         connect_with_capacity(cluster, 0.25, **settings),
         MemorySampler(list(cluster.node_pids)) as sampler,
     ):

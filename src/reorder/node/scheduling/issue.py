@@ -1,6 +1,7 @@
 """Decides which ready task takes which executor slot, and which running task is killed."""
 
 from collections import deque
+from collections.abc import Collection
 from heapq import heapify, heappop, heappush
 
 from reorder.node.scheduling.actions import KillTask, Tick
@@ -127,7 +128,7 @@ class IssueQueue:
     def _pop_writer(self) -> Task | None:
         """A writer frees its block, so one may always run."""
         task, is_first = self._ready_writers[0], len(self._idle_writer_slots) == self._slot_count
-        if not self._idle_writer_slots or self._budget.is_waiting() or self._is_storage_full:
+        if not self._find_slots(task) or self._budget.is_waiting() or self._is_storage_full:
             return None
         if not (is_first or self._budget.can_start(task, self.running.values())):
             return None
@@ -160,8 +161,13 @@ class IssueQueue:
             self._delayed_task = task, now + AFFINITY_DELAY
         return now < self._delayed_task[1]
 
+    def _find_slots(self, task: Task) -> Collection[int]:
+        """Return the idle slots in which task may run. The last was vacated most recently."""
+        slots = self._idle_writer_slots if task.stage.writes_scratch else self._idle_slots
+        return self._budget.clients.filter_slots(task, slots)
+
     def _can_start(self, task: Task) -> bool:
-        has_slot = bool(self._idle_slots) and not self._is_storage_full
+        has_slot = bool(self._idle_slots and self._find_slots(task)) and not self._is_storage_full
         return has_slot and self._budget.can_start(task, self.running.values())
 
     def wait_for_storage(self, task: Task) -> bool:
@@ -178,14 +184,14 @@ class IssueQueue:
             task.release_buffers()
             self.add_task(task)
             return None
+        # The executor that last ran this block probably has its inputs in cache and in its page table.
+        if (slot := task.block % self._slot_count) not in (slots := self._find_slots(task)):
+            *_, slot = slots
         if task.stage.writes_scratch:
-            slot = self._idle_writer_slots.pop()
+            self._idle_writer_slots.remove(slot)
         else:
-            # The executor that last ran this block probably has its inputs in cache and in its page table.
-            slot = task.block % self._slot_count
-            if slot not in self._idle_slots:
-                slot = next(reversed(self._idle_slots))
             del self._idle_slots[slot]
+        self._budget.clients.record_slot(task, slot)
         task.set_state(RUNNING)
         task.attempt = Attempt(slot, now)
         self.running[slot] = task

@@ -4,6 +4,7 @@ from collections.abc import Collection
 from math import prod
 
 from reorder.node.config import ARENA_FRACTION, HEAP_DIVISOR, PROCESS_BYTES
+from reorder.node.scheduling.store_clients import StoreClients
 from reorder.node.scheduling.task import (
     StolenTask,
     Subtask,
@@ -48,6 +49,7 @@ class ScratchBudget:
         self._arena_bytes = arena_bytes
         cache_bytes = get_cache_capacity(arena_bytes // HEAP_DIVISOR)
         self._share_bytes = int(arena_bytes * (1 - ARENA_FRACTION) / ARENA_FRACTION) - cache_bytes
+        self.clients = StoreClients(int(arena_bytes * (1 - ARENA_FRACTION) / ARENA_FRACTION))
         self._is_waiting = False
         self._writer_count = 0
         """The most writers of scratch that have run at once. Their processes have no share of their own."""
@@ -80,7 +82,7 @@ class ScratchBudget:
         if task.stage.writes_scratch:
             writer_count = 1 + sum(item.stage.writes_scratch for item in running)
             self._writer_count = max(self._writer_count, writer_count)
-        if self._store.get_unbacked_bytes() < ESTIMATE_THRESHOLD * self._arena_bytes:
+        if self.clients.nbytes or self._store.get_unbacked_bytes() < ESTIMATE_THRESHOLD * self._arena_bytes:
             excess_bytes = max(0, self._compute_excess_bytes(task, running))
         if excess_bytes and excess_bytes > self._store.get_unbacked_bytes():
             self._store.release_memory(excess_bytes)
@@ -114,11 +116,11 @@ class ScratchBudget:
             )
 
     def end_reservation(self) -> None:
-        self._store.reserve_memory(0)
+        self._store.reserve_memory(max(0, self.clients.nbytes - self._share_bytes))
 
     def _compute_excess_bytes(self, task: Task, running: Collection[Task]) -> int:
         sizes = [item.scratch_bytes or _record_scratch_bytes(item) for item in (task, *running)]
-        return sum(sizes) + self._writer_count * PROCESS_BYTES - self._share_bytes
+        return sum(sizes) + self._writer_count * PROCESS_BYTES + self.clients.nbytes - self._share_bytes
 
 
 def _record_scratch_bytes(task: Task) -> int:
@@ -161,7 +163,7 @@ def _estimate_scratch_bytes(stage: Stage, block: int, side_effects: bool) -> int
             reads: Reads = []
             collect_reads(expression, region, reads)
             nbytes = min(nbytes, sum(version.get_region_nbytes(part) for version, part in reads))
-            if stage.per_tile and not _is_block_view(expression, reads):
+            if (stage.per_tile or stage.writes_scratch) and not _is_block_view(expression, reads):
                 assembled_bytes += nbytes
         sizes.append(nbytes)
     return max(copy_count * max(sizes, default=0) + assembled_bytes, RECOMPUTED_COPIES * recomputed_bytes)

@@ -1,0 +1,70 @@
+"""Limits and counts the processes that load the client library of an object store, and then keep it."""
+
+from collections.abc import Collection
+from enum import Enum, auto
+
+from reorder.node.scheduling.task import Task
+from reorder.primitives.expressions import Source, iterate_leaves
+from reorder.primitives.payload import Payload
+from reorder.primitives.stage import Stage
+
+CLIENT_PROCESS_BYTES = 75 << 20
+"""Private memory of a process with one of CLIENT_LIBRARIES, without the temporaries of its task."""
+CLIENT_LIBRARIES = (b"s3fs", b"gcsfs", b"adlfs")
+"""The pickle of a source or a sink names the library that loading it imports."""
+MAX_KNOWN_STAGES = 1024
+
+
+class _Process(Enum):
+    """What a slot keeps beside its confined executor, once it has run a task that needs it."""
+
+    UNCONFINED_EXECUTOR = auto()
+    SCRATCH_READER = auto()
+    SCRATCH_WRITER = auto()
+
+
+class StoreClients:
+    """The processes of each kind take at most share_bytes, or there is only one of them."""
+
+    def __init__(self, share_bytes: int) -> None:
+        self.nbytes = 0
+        self._max_slot_count = max(1, share_bytes // CLIENT_PROCESS_BYTES)
+        self._slots: dict[_Process, set[int]] = {process: set() for process in _Process}
+        self._processes: dict[int, _Process | None] = {}
+        """By hash of an encoded stage, so that its expressions are traversed once and are not retained."""
+
+    def filter_slots(self, task: Task, idle_slots: Collection[int]) -> Collection[int]:
+        """Return those of idle_slots in which task may run, in their order."""
+        if (process := self._get_process(task)) is None or len(self._slots[process]) < self._max_slot_count:
+            return idle_slots
+        return [slot for slot in idle_slots if slot in self._slots[process]]
+
+    def record_slot(self, task: Task, slot: int) -> None:
+        if (process := self._get_process(task)) is not None and slot not in self._slots[process]:
+            self._slots[process].add(slot)
+            self.nbytes += CLIENT_PROCESS_BYTES
+
+    def _get_process(self, task: Task) -> _Process | None:
+        launch, stage_index = task.launch, task.key[1]
+        if (key := hash(launch.get_stage_bytes(stage_index))) not in self._processes:
+            if len(self._processes) >= MAX_KNOWN_STAGES:
+                self._processes.clear()
+            self._processes[key] = _find_process(launch.descriptor.stages[stage_index], launch.payloads)
+        return self._processes[key]
+
+
+def _find_process(stage: Stage, payloads: dict[bytes, bytes | None]) -> _Process | None:
+    def needs_client(payload: Payload) -> bool:
+        data = payloads.get(payload.data) or payload.data
+        return any(name in data for name in CLIENT_LIBRARIES)
+
+    if stage.kernel is not None and not stage.per_tile and needs_client(stage.kernel):
+        return _Process.SCRATCH_WRITER if stage.writes_scratch else _Process.UNCONFINED_EXECUTOR
+    leaves = (leaf for operand in stage.operands for leaf in iterate_leaves(operand.expression))
+    sources = {leaf.source.data: leaf for leaf in leaves if type(leaf) is Source}
+    if not (remote_sources := [leaf for leaf in sources.values() if needs_client(leaf.source)]):
+        return None
+    if stage.writes_scratch:
+        return _Process.SCRATCH_WRITER
+    is_relayed = all(leaf.scratch_name for leaf in remote_sources)
+    return _Process.SCRATCH_READER if is_relayed else _Process.UNCONFINED_EXECUTOR
