@@ -247,6 +247,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A KML or KMZ overlay could not be saved](kml-cannot-be-saved.md)
 - [idxmax converted integer labels to floats](labels-of-idxmax.md)
 - [A lambda item reset a global that the task had initialized](lambda-item-resets-global.md)
+- [Assignments that did not fit were refused](large-assignments-refused.md)
 - [Large values in a task's exception arrive as text (open)](large-exception-values.md)
 - [A padded array could not be read](large-padding-refused.md)
 - [A large tile took a full node above its memory limit](large-tile-on-full-node.md)
@@ -275,6 +276,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [`map` refused a generator of unchanged Matplotlib objects](matplotlib-items.md)
 - [A member that restarted on an older processor made an unstored result unreadable](member-restarts-on-older-processor.md)
 - [Opening a remote array described every chunk](memory-of-chunk-names.md)
+- [`xr.merge` and shifts of Booleans gathered a whole variable](merge-and-shift-gather.md)
 - [A method that a package holds was bound to a copy of its object](method-of-package-object.md)
 - [Mirrors with their own ETags count as a changed file](mirrors-with-own-etags.md)
 - [A mispredicted drop made a result depend on its source](mispredicted-drop.md)
@@ -391,6 +393,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [close() freed the array that had replaced a saved one](replacement-of-saved-array.md)
 - [A replay freed a cached rechunk while the launch that fills it ran](replay-frees-cache-in-use.md)
 - [`rerun_task` gave a generated lambda the last value of a global](rerun-of-generated-lambda.md)
+- [`rerun_task()` read cached blocks that its launch had freed](rerun-reads-freed-cache.md)
 - [A restarted cluster reported the members of its last run as ready](restart-returns-before-first-epoch.md)
 - [A copy at other coordinator addresses changed the original cluster](restore-at-other-addresses.md)
 - [A newer backup, restored over another history, gave that history's values](restore-of-newer-backup.md)
@@ -421,6 +424,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [SciPy wrote a scalar variable over a record](scipy-scalar-overwrites-record.md)
 - [A SciPy ufunc with `where=` corrupted its executor](scipy-ufunc-with-where.md)
 - [Other users could read scratch, and its reader ran a task's pickle](scratch-is-readable-and-reader-unpickles.md)
+- [Setting scratch made a function of one large tile fail](scratch-refuses-large-tile.md)
 - [globals() lacked the script's variables](script-globals-by-name.md)
 - [A handler that another handler installed could raise inside HDF5](second-interrupt-inside-hdf5-write.md)
 - [A second `recover_arrays()` after a loss raised](second-recovery-of-a-snapshot.md)
@@ -470,6 +474,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Statistics of constant series were infinite](statistics-of-constant-series.md)
 - [The status showed no repair while blocks had one copy](status-hides-single-copy.md)
 - [A stop request reached a slot whose task had finished](stop-request-for-a-vacated-slot.md)
+- [The processes that talk to object stores were not counted (partly open)](store-clients-exceed-memory-limit.md)
 - [A store's name resolved to another place for writing](store-names.md)
 - [A path with `#`, `?` or `;` opened another store](store-path-parsed-as-url.md)
 - [Stored bytecode ran on another Python version](stored-bytecode-version.md)
