@@ -2,9 +2,24 @@
 
 from contextlib import contextmanager
 from pathlib import Path
+from unittest.mock import patch
 
+import numpy as np
+import zarr
+
+import reorder as ro
+from reorder.driver.frontend.scratch_passes import ScratchPlanner
+from reorder.primitives import shuffle_levels
 from tests.capacity_support import connect_with_capacity
 from tests.support import wait_until
+
+MAP_VALUES = np.random.default_rng(0).random((61, 21, 23))
+"""They exceed the cache of connect_with_exchange."""
+
+
+def open_maps(directory, chunks=(1, 21, 23)):
+    zarr.create_array(directory / "archive", data=MAP_VALUES, chunks=chunks)
+    return ro.from_zarr(directory / "archive")
 
 
 def list_scratch_arrays(directory):
@@ -26,6 +41,23 @@ def connect_with_scratch(cluster, directory, archive_multiple=0.25, **settings):
         cluster, archive_multiple, scratch=directory / "scratch", **settings
     ) as client:
         yield client
+
+
+@contextmanager
+def connect_with_exchange(cluster, directory, **settings):
+    """Yield a client whose small shuffles need several levels, and a list of its exchanges."""
+    exchanges, export_exchange = [], ScratchPlanner._export_exchange
+
+    def record_exchange(planner, stage, exchange, *arguments):
+        exchanges.append(exchange)
+        return export_exchange(planner, stage, exchange, *arguments)
+
+    with (
+        patch.object(shuffle_levels, "MIN_FAN_OUT", 4),
+        patch.object(ScratchPlanner, "_export_exchange", record_exchange),
+        connect_with_scratch(cluster, directory, 1, **settings) as client,
+    ):
+        yield client, exchanges
 
 
 def collect_scratch(client):

@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -13,8 +14,15 @@ import psutil
 import pytest
 
 import reorder as ro
+from reorder.primitives.scratch_arrays import ScratchArray
 from tests.capacity_support import SERIES_CHUNKS, VALUES, connect_with_capacity, open_archive
-from tests.scratch_support import connect_with_scratch, list_scratch_arrays
+from tests.scratch_support import (
+    MAP_VALUES,
+    connect_with_exchange,
+    connect_with_scratch,
+    list_scratch_arrays,
+    open_maps,
+)
 from tests.support import wait_until
 
 KILLED_CLIENT = """
@@ -92,6 +100,37 @@ def test_killed_node_changes_no_value(tmp_path, is_random):
         assert offsets.all() == is_random
         assert client.get_faults() == []
         del series
+        wait_until(lambda: len(list_scratch_arrays(tmp_path)) == 1)
+
+
+def write_block_after_marker(marker, array, first_block, *arguments):
+    if first_block[0] >= 2:
+        Path(f"{marker}-awaited").touch()
+        wait_until(Path(marker).exists)
+    array.write_block(first_block, *arguments)
+
+
+@pytest.mark.long
+def test_node_that_is_killed_in_an_exchange_changes_no_value(tmp_path, monkeypatch):
+    def kill_node():
+        try:
+            wait_until((tmp_path / "killed-awaited").exists)
+            cluster.kill_node(1)
+        finally:
+            (tmp_path / "killed").touch()
+
+    writer = partial(write_block_after_marker, tmp_path / "killed")
+    monkeypatch.setattr(ScratchArray, "write_block", property(lambda self: partial(writer, self)))
+    with (
+        ro.LocalCluster(3, "256MiB", executors_per_node=2) as cluster,
+        connect_with_exchange(cluster, tmp_path) as (client, exchanges),
+        ThreadPoolExecutor(1) as pool,
+    ):
+        killing = pool.submit(kill_node)
+        series = open_maps(tmp_path).rechunk((-1, 1, 2))
+        killing.result()
+        np.testing.assert_array_equal(series, MAP_VALUES)
+        assert len(exchanges) == 1 and client.get_faults() == []
         wait_until(lambda: len(list_scratch_arrays(tmp_path)) == 1)
 
 

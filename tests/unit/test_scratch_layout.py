@@ -9,7 +9,7 @@ import pytest
 
 from reorder.errors import ScratchConflictError, ScratchError
 from reorder.files.object_store.range_groups import group_ranges
-from reorder.primitives import scratch_arrays, scratch_pages
+from reorder.primitives import scratch_arrays, scratch_pages, shuffle_levels
 from reorder.primitives.block_store import DirectoryBlockStore
 from reorder.primitives.expressions import Source
 from reorder.primitives.payload import Payload
@@ -104,14 +104,18 @@ def test_full_file_system_is_named_and_keeps_no_part_of_an_object(tmp_path):
     assert not [path for path in tmp_path.rglob("*") if path.is_file()]
 
 
-def test_levels_of_30_terabytes_have_large_ranges_and_short_descriptions():
+@pytest.mark.parametrize(("max_fan_in", "level_count"), [(1, 3), (shuffle_levels.MAX_EXCHANGE_FAN_IN, 2)])
+def test_levels_of_30_terabytes_have_large_ranges_and_short_descriptions(
+    monkeypatch, max_fan_in, level_count
+):
+    monkeypatch.setattr(shuffle_levels, "MAX_EXCHANGE_FAN_IN", max_fan_in)
     shape = (7_200_000, 721, 1440)
     source = Source(shape, encode_dtype(np.dtype("f4")), Payload(b""), make_grid(shape, (1, 721, 1440)))
     cluster = ClusterShape(4096, 1 << 23, executor_bytes=2 << 30, node_count=32)
     ranges = make_grid(shape, (shape[0], 1, 2))
-    loop, levels = plan_shuffle(cluster, source, ranges, 1 << 20, budget=4 << 40)
-    objects = get_output_blocks(loop, make_identity_axes(3), shape)
-    assert len(levels) == 3 and levels[-1] == ranges
+    loop, levels, exchange = plan_shuffle(cluster, source, ranges, 1 << 20, budget=4 << 40)
+    objects = exchange.objects if exchange else get_output_blocks(loop, make_identity_axes(3), shape)
+    assert len(levels) == level_count and levels[-1] == ranges
     for level in levels:
         object_bytes = 4 * get_tile_elements(objects)
         assert object_bytes <= 512 << 20
@@ -178,7 +182,8 @@ def test_any_damaged_byte_of_a_table_or_page_is_reported(tmp_path):
                 array[0:2, 0:64, 0:128]
 
 
-def test_tiles_above_half_of_an_executor_still_get_a_merge_level():
+def test_tiles_above_half_of_an_executor_still_get_a_merge_level(monkeypatch):
+    monkeypatch.setattr(shuffle_levels, "MAX_EXCHANGE_FAN_IN", 1)
     shape = (12_000, 721, 1440)
     source = Source(shape, encode_dtype(np.dtype("f4")), Payload(b""), make_grid(shape, (1, 721, 1440)))
     cluster, ranges = ClusterShape(128, 1 << 17, executor_bytes=75 << 20), make_grid(shape, (12_000, 36, 36))

@@ -15,7 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from reorder.driver.frontend.failed_launch import OriginalOperands
-from reorder.driver.frontend.passes import PassPlanner, find_shared_reads, find_slabs
+from reorder.driver.frontend.passes import GOLDEN_FRACTION, PassPlanner, find_shared_reads, find_slabs
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.buffers import iterate_slabs, make_region_view
 from reorder.primitives.expressions import (
@@ -41,7 +41,13 @@ from reorder.primitives.shared_reads import (
     make_gated_read,
     needs_confinement,
 )
-from reorder.primitives.shuffle_levels import plan_shuffle
+from reorder.primitives.shuffle_levels import (
+    RESULT_READ_COUNT,
+    SLAB_FRACTION,
+    TEMPORARY_READ_COUNT,
+    Exchange,
+    plan_shuffle,
+)
 from reorder.primitives.stage import Loop, Operand, Output, Stage, make_identity_axes
 from reorder.primitives.tiling import get_box_region, get_max_chunk, get_tile_elements, merge_runs, slice_grid
 from reorder.protocol.grid import (
@@ -63,8 +69,6 @@ MIN_REMOTE_RANGE_BYTES = 1 << 20
 """A request to an object store costs more than a read of a file."""
 MIN_SPILL_AMPLIFICATION = 1.8
 """An input goes through scratch if passes would decode or compute it more often than this."""
-SLAB_FRACTION = 0.33
-"""Of the budget, for the output of one slab and again for its buffers. The next slab may overlap with it."""
 
 
 class ScratchAllocator(Protocol):
@@ -157,18 +161,53 @@ class ScratchPlanner(PassPlanner):
     ) -> tuple[Source, list[Version]]:
         """Write expression in blocks of whole chunks, for readers of ranges. Return as _export_stage does."""
         cluster, axes = self._launch.session.cluster_shape, make_identity_axes(len(ranges))
-        loop, levels = plan_shuffle(cluster, expression, ranges, self._min_range_bytes, budget)
+        read_count = RESULT_READ_COUNT if is_result else TEMPORARY_READ_COUNT
+        loop, levels, exchange = plan_shuffle(
+            cluster, expression, ranges, self._min_range_bytes, budget, read_count
+        )
         spec, operands = OutputSpec(expression.shape, expression.dtype, axes), [Operand(expression, axes)]
         for index, level in enumerate(levels, 1):
             stage = Stage(loop, tuple(operands), (self._make_output(loop, spec),))
             is_last = index == len(levels)
-            (source,), markers = self._export_stage(
-                stage, None, [level], budget, is_result and is_last, is_last
-            )
+            if exchange and index == 1:
+                layout = ScratchLayout(exchange.objects, level, expression.dtype.itemsize, is_last)
+                source, markers = self._export_exchange(
+                    stage, exchange, layout, budget, is_result and is_last
+                )
+            else:
+                (source,), markers = self._export_stage(
+                    stage, None, [level], budget, is_result and is_last, is_last
+                )
             if not is_last:
                 gate = Stored(self._join_markers(markers))
                 loop = plan_tile_loop(level, cluster.shard_count)
                 operands = [Operand(source, axes), Operand(gate, (None,) * len(axes))]
+        return source, markers
+
+    def _export_exchange(
+        self, stage: Stage, exchange: Exchange, layout: ScratchLayout, budget: int, is_result: bool
+    ) -> tuple[Source, list[Version]]:
+        """Like _export_stage, but each writer gathers its object from the blocks of a whole slab.
+
+        A slab waits for the writers of the last but one, so that the reads overlap with the writes.
+        """
+        version, self.is_scratch_used = stage.outputs[0].version, True
+        array, source = self._allocator.create_array(layout, version.dtype_code)
+        markers, barriers, shard_count = list[Version](), [self._barrier], version.placement.shard_count
+        for slab in iterate_slabs(exchange.cells, int(SLAB_FRACTION * budget) // version.dtype.itemsize):
+            region = get_box_region(exchange.cells, slab)
+            box = get_box_region(stage.loop.blocks, _find_cell_box(version.blocks, region))
+            first_shard = int(len(markers) * GOLDEN_FRACTION * shard_count) % shard_count
+            part = self._restrict_stage(stage, box, False, first_shard)
+            self._barrier = barriers[-2:][0]
+            self._append_stage(part, stage.operands, is_buffer=True)
+            loop = plan_tile_loop(slice_grid(exchange.objects, region), shard_count, first_shard)
+            first_object = tuple([start for start, _ in _find_cell_box(exchange.objects, region)])
+            buffer = part.outputs[0].version
+            marker = self._add_writer(buffer, loop, array, first_object, is_result)
+            markers.append(self._join_markers([marker]))
+            self._release_buffers(markers[-1], [buffer])
+            barriers.append(self._barrier)
         return source, markers
 
     def _export_stage(
@@ -205,17 +244,26 @@ class ScratchPlanner(PassPlanner):
                 self._append_stage(part, reported)
                 for output, array in zip(part.outputs, arrays, strict=True):
                     first_block = _find_first_block(loop, slab, output)
-                    markers.append(self._add_writer(output.version, array, first_block, is_result))
+                    markers.append(self._export_blocks(output.version, array, first_block, is_result))
             if buffers:
                 self._release_buffers(self._join_markers(markers), buffers)
             all_markers += markers
         return sources, all_markers
 
-    def _add_writer(
+    def _export_blocks(
         self, version: Version, array: ScratchArray, first_block: tuple[int, ...], is_result: bool
     ) -> Version:
-        """Write and release each block of version. Return the marker, which has one element per block."""
+        """Write and release each block of version. Return the marker."""
         loop = replace(plan_tile_loop(version.blocks, 1), placement=version.placement)
+        marker = self._add_writer(version, loop, array, first_block, is_result)
+        operand = Operand(Stored(marker), get_digest_layout(loop.tiles)[2])
+        self._append_stage(Stage(loop, (operand,), (), released=version), None)
+        return marker
+
+    def _add_writer(
+        self, version: Version, loop: Loop, array: ScratchArray, first_block: tuple[int, ...], is_result: bool
+    ) -> Version:
+        """Write each tile of loop as one object. Return the marker, which has one element per object."""
         marker = self._make_output(loop, OutputSpec(*get_digest_layout(loop.tiles)))
         kernel = pack_importable(partial(array.write_block, first_block))
         operand = Operand(Stored(version), make_identity_axes(len(loop.tiles)))
@@ -223,9 +271,6 @@ class ScratchPlanner(PassPlanner):
         writer.takes_context = writer.writes_scratch = True
         writer.buffers_object = self._allocator.is_remote
         self._append_stage(writer, None)
-        self._append_stage(
-            Stage(loop, (Operand(Stored(marker.version), marker.axes),), (), released=version), None
-        )
         return marker.version
 
     def _join_markers(self, markers: Sequence[Version]) -> Version:
@@ -297,6 +342,12 @@ def _split_box(stage: Stage, box: Region, max_bytes: int) -> list[Region]:
         tuple([(start + at, stop + at) for (start, stop), (at, _) in zip(ranges, box, strict=True)])
         for ranges in (get_box_region(blocks, slab) for slab in iterate_slabs(cells, max_elements))
     ]
+
+
+def _find_cell_box(grid: Grid, region: Region) -> Region:
+    """Return the indices of the cells of grid that region consists of."""
+    pairs = zip(map(get_bounds, grid), region, strict=True)
+    return tuple([(bounds.index(start), bounds.index(stop)) for bounds, (start, stop) in pairs])
 
 
 def _find_first_block(loop: Loop, box: Region, output: Output) -> tuple[int, ...]:
