@@ -10,7 +10,7 @@ import secrets
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from itertools import chain
 from queue import Empty, SimpleQueue
@@ -29,6 +29,7 @@ LATE_WRITE_SECONDS = 2.0
 """After a deletion the store is listed again, because a squashed task may still have been writing."""
 RETRY_SECONDS = 10.0
 INSPECTION_TIMEOUT = COLLECTION_TIMEOUT = 5.0
+DELETION_THREAD_COUNT = 8
 
 _logger = logging.getLogger(__name__)
 
@@ -52,6 +53,17 @@ class _References(NamedTuple):
         operands = (operand for stage in stages for operand in stage.operands)
         expressions = chain((item.expression for item in values), (item.expression for item in operands))
         return find_scratch_names(expressions)
+
+
+def _delete_array(store: BlockStore, prefix: str) -> None:
+    """The next launch waits for this, and each unlink frees many pages or waits for a file server."""
+    if not store.is_remote:
+        keys = [f"{prefix}/{name}" for name in store.list_names(prefix)]
+        parts = [keys[index::DELETION_THREAD_COUNT] for index in range(DELETION_THREAD_COUNT)]
+        # No thread can start at the exit of the interpreter. delete_prefix repeats whatever has failed.
+        with suppress(RuntimeError), ThreadPoolExecutor(DELETION_THREAD_COUNT, "reorder-deletion") as pool:
+            pool.map(store.delete_objects, parts)
+    store.delete_prefix(prefix)
 
 
 class ScratchCollector:
@@ -153,7 +165,7 @@ class ScratchCollector:
             self._is_settled = False
             for name in candidates - captured._replace(values=[]).find_names():
                 for store in self._stores:
-                    store.delete_prefix(f"{self._prefix}/{name}")
+                    _delete_array(store, f"{self._prefix}/{name}")
                 self._names.discard(name)
                 self._listing_time = time.monotonic() + LATE_WRITE_SECONDS
 
