@@ -103,6 +103,35 @@ def test_killed_node_changes_no_value(tmp_path, is_random):
         wait_until(lambda: len(list_scratch_arrays(tmp_path)) == 1)
 
 
+@pytest.mark.long
+def test_node_that_is_killed_while_a_function_reads_the_cache_changes_no_value(tmp_path):
+    marker = str(tmp_path / "killed")
+
+    def negate_tile(tile, block_id):
+        while block_id[1] == 4 and not os.access(marker, os.F_OK):
+            time.sleep(0.01)
+        return -tile
+
+    def kill_node():
+        try:
+            wait_until(lambda: len(list(tmp_path.glob("scratch/*/*/*[0-9]"))) >= 5)
+            cluster.kill_node(1)
+        finally:
+            Path(marker).touch()
+
+    with (
+        start_cluster() as cluster,
+        connect_with_scratch(cluster, tmp_path, 0.9) as client,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        series = open_archive(tmp_path).rechunk(SERIES_CHUNKS)
+        killing = pool.submit(kill_node)
+        result = series.map_blocks(negate_tile, dtype=float)
+        killing.result()
+        assert client.get_stats()["cache_hits"] >= 1 and client.get_faults() == []
+        np.testing.assert_array_equal(result, -VALUES)
+
+
 def write_block_after_marker(marker, array, first_block, *arguments):
     if first_block[0] >= 2:
         Path(f"{marker}-awaited").touch()

@@ -237,6 +237,14 @@ class CachePlanner:
 
     # Reading
 
+    def substitute_cached_inputs(self) -> list[CacheItem]:
+        """Unlike rewrite_launch, add no stage and fill nothing. Return the items that the launch now reads."""
+        launch = self._launch
+        originals = {index: OriginalOperands(stage.operands) for index, stage in enumerate(launch.stages)}
+        launch.reported_operands = originals | launch.reported_operands
+        launch.stages = list(map(self._read_cache, launch.stages))
+        return self.reads
+
     def _read_cache(self, stage: Stage) -> Stage:
         """A file is replaced only where stage would buffer it. Other readers report a change of it."""
         is_buffered = bool(find_shared_reads(stage).nodes)

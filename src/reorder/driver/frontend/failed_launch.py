@@ -51,12 +51,13 @@ class FailedLaunch:
         last_index = max(
             index for index, record in enumerate(entry.records) if is_same_stage(record, self.records[-1])
         )
-        self.repeated_records = list(map(_skip_scratch_write, entry.records[: last_index + 1]))
-        """records, followed by the remaining passes of the failed stage. They do not read the cache."""
+        repeated_records = entry.records[: last_index + 1]
         self._originals: dict[Expression, Expression] = {}
         if plan := entry.cache_plan:
-            self.repeated_records = plan.ordinary_records[: plan.ordinary_ends[stage_index]]
+            repeated_records = plan.ordinary_records[: plan.ordinary_ends[stage_index]]
             self._originals = plan.originals
+        self.repeated_records = list(map(_skip_scratch_write, repeated_records))
+        """records, followed by the remaining passes of the failed stage. They do not read the cache."""
         self.uploads: dict[Version, NDArray[Any]] = entry.uploads
         self.arguments: list[PassedArray] = entry.context or []
         outputs = [output.version for output in self.stage.outputs]

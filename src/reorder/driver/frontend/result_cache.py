@@ -149,6 +149,9 @@ class ResultCache:
         spare_bytes = free_bytes - cached_bytes // self._session.queue.channel.limits.replica_count
         return max(spare_bytes, int((1 - USABLE_FRACTION) * free_bytes))
 
+    def get_readable_items(self) -> dict[Hashable, CacheItem]:
+        return {key: item for key, item in self._items.items() if item.result.is_readable}
+
     def plan_launch(
         self,
         launch: Launch,
@@ -163,7 +166,7 @@ class ResultCache:
         result_bytes.
         """
         session, queue = self._session, self._session.queue
-        items = {key: item for key, item in self._items.items() if item.result.is_readable}
+        items = self.get_readable_items()
         for key, item in self._items.items():
             if item.result.is_replaced or item.result.has_failed_replacement:
                 self._history.record_replacement(key, item.node)
@@ -194,7 +197,6 @@ class ResultCache:
         excess_bytes = used_bytes - self.get_capacity_bytes()
         if backup_bytes and excess_bytes > 0:
             consumed_items, saved_bytes = used_items, saved_bytes + min(backup_bytes, excess_bytes)
-        ends = {index: end for end, index in enumerate(stage_indices, 1)}
         self._add_items(planner.fills)
         return CachePlan(
             list(record.stages),
@@ -202,7 +204,7 @@ class ResultCache:
             [item.result for item in planner.reads],
             [item.result for item in planner.fills],
             {item.values: item.get_original() for item in planner.reads},
-            [ends.get(index, len(stage_indices)) for index in planner.stage_indices],
+            find_ordinary_ends(stage_indices, planner.stage_indices),
             [item.result for item in consumed_items],
             saved_bytes,
         )
@@ -224,6 +226,12 @@ class ResultCache:
             node = results[item.node.output_index]
             item.result.owners = get_owners(node)
             self._items[get_cache_key(node)] = item._replace(node=node)
+
+
+def find_ordinary_ends(ordinary_indices: Sequence[int], cached_indices: Sequence[int]) -> list[int]:
+    """Return CachePlan.ordinary_ends. The arguments are the stage_indices of the two planners."""
+    ends = {index: end for end, index in enumerate(ordinary_indices, 1)}
+    return [ends.get(index, len(ordinary_indices)) for index in cached_indices]
 
 
 def _count_working_bytes(stages: Sequence[Stage], items: Sequence[CacheItem]) -> int:

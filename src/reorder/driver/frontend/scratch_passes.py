@@ -93,7 +93,29 @@ class ScratchPlanner(PassPlanner):
         self.is_scratch_used = False
         self._allocator = allocator
         self._exported_stage = exported_stage
+        self._result_arrays: list[tuple[ScratchArray, Source]] = []
+        self._repeated_arrays: list[tuple[ScratchArray, Source]] = []
+        """Those of another plan of the same launch, which this one has yet to write."""
         self._min_range_bytes = MIN_REMOTE_RANGE_BYTES if allocator.is_remote else MIN_RANGE_BYTES
+
+    def create_alternative(self, launch: Launch) -> "ScratchPlanner":
+        """Return a planner that writes the same result, for a copy of the launch with other operands."""
+        planner = ScratchPlanner(
+            launch, self._buffer_bytes, self._allocate_serial, self._allocator, launch.stages[-1]
+        )
+        planner._repeated_arrays = list(self._result_arrays)
+        return planner
+
+    def _create_array(
+        self, layout: ScratchLayout, dtype_code: str, is_result: bool
+    ) -> tuple[ScratchArray, Source]:
+        self.is_scratch_used = True
+        if is_result and self._repeated_arrays:
+            assert self._repeated_arrays[0][0].layout == layout
+            return self._repeated_arrays.pop(0)
+        created = self._allocator.create_array(layout, dtype_code)
+        self._result_arrays += [created] * is_result
+        return created
 
     def _add_stage(
         self,
@@ -191,8 +213,8 @@ class ScratchPlanner(PassPlanner):
 
         A slab waits for the writers of the last but one, so that the reads overlap with the writes.
         """
-        version, self.is_scratch_used = stage.outputs[0].version, True
-        array, source = self._allocator.create_array(layout, version.dtype_code)
+        version = stage.outputs[0].version
+        array, source = self._create_array(layout, version.dtype_code, is_result)
         markers, barriers, shard_count = list[Version](), [self._barrier], version.placement.shard_count
         for slab in iterate_slabs(exchange.cells, int(SLAB_FRACTION * budget) // version.dtype.itemsize):
             region = get_box_region(exchange.cells, slab)
@@ -221,12 +243,12 @@ class ScratchPlanner(PassPlanner):
     ) -> tuple[list[Source], list[Version]]:
         """Return the outputs of stage in scratch, and versions that exist once all have been written."""
         loop, reported = stage.loop, reported or stage.operands
-        arrays, sources, self.is_scratch_used = [], [], True
+        arrays, sources = [], []
         for output, grid in zip(stage.outputs, ranges, strict=True):
             version = output.version
             blocks = get_output_blocks(loop, output.axes, version.shape)
             layout = ScratchLayout(blocks, grid, version.dtype.itemsize, has_faces)
-            array, source = self._allocator.create_array(layout, version.dtype_code)
+            array, source = self._create_array(layout, version.dtype_code, is_result)
             arrays.append(array)
             sources.append(source)
         shared, slab_bytes = find_shared_reads(stage), int(SLAB_FRACTION * budget)

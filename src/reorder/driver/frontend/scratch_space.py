@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from reorder.driver.core.requests import SyncLevel
 from reorder.driver.frontend.batch import count_bytes_per_copy
+from reorder.driver.frontend.cached_exports import plan_cached_export
 from reorder.driver.frontend.front_end import FrontEnd
 from reorder.driver.frontend.result_cache import copy_launch
 from reorder.driver.frontend.scratch_collector import ScratchCollector
@@ -161,9 +162,10 @@ class ScratchSpace:
         stages = [stage for stage in launch.stages if stage is not exported_stage]
         values = [value for _, value in launch.writes]
         result_bytes = count_bytes_per_copy(stages, values, session.channel.limits.replica_count)
-        planned = launch if exported_stage else copy_launch(launch)
+        unplanned = copy_launch(launch)
+        planned = launch if exported_stage else unplanned
         cached_bytes = session.channel.inspect_core(lambda core: core.cached_versions.count_bytes())
-        # The launch does not use the cache, and should not evict it.
+        # The launch adds nothing to the cache, and should not evict it.
         buffer_bytes = max(
             0,
             int(MIN_BUFFER_FRACTION * session.get_buffer_bytes(result_bytes)),
@@ -179,6 +181,8 @@ class ScratchSpace:
         if exported_stage:
             launch.properties = launch.properties._replace(is_fallible=True, is_synchronous=True)
             launch.cost = None
+            if exported_stage.kernel is not None:  # The objects of a shuffle depend on its input.
+                launch.cache_plan = plan_cached_export(session, unplanned, planner)
 
     @contextmanager
     def pause_deletion(self) -> Iterator[None]:
