@@ -71,6 +71,7 @@ def test_merge_levels_are_deleted_after_the_commit(client, tmp_path, monkeypatch
         return plan
 
     monkeypatch.setattr(shuffle_levels, "MIN_FAN_OUT", 3)
+    monkeypatch.setattr(shuffle_levels, "MAX_EXCHANGE_FAN_IN", 1)
     monkeypatch.setattr("reorder.driver.frontend.scratch_passes.plan_shuffle", record_plan)
     series = open_archive(tmp_path, (1, 20, 24)).rechunk(SERIES_CHUNKS)
     wait_until(lambda: len(list_scratch_arrays(tmp_path)) == 1)

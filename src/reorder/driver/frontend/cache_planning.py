@@ -238,7 +238,7 @@ class CachePlanner:
     # Reading
 
     def substitute_cached_inputs(self) -> list[CacheItem]:
-        """Unlike rewrite_launch, add no stage and fill nothing. Return the items that the launch now reads."""
+        """Unlike rewrite_launch, add no stage and fill nothing. Return the items that the launch reads."""
         launch = self._launch
         originals = {index: OriginalOperands(stage.operands) for index, stage in enumerate(launch.stages)}
         launch.reported_operands = originals | launch.reported_operands
