@@ -18,12 +18,13 @@ from reorder.driver.core.limits import Limits
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.driver.entry import Entry, EntryState, Failure, Load, StageRecord
-from reorder.driver.launch import Value
+from reorder.driver.launch import Origin, Value
 from reorder.errors import ClusterError
 from reorder.primitives.expressions import Expression, Reads
 from reorder.protocol.cluster import View
 from reorder.protocol.identifiers import SequenceNumber
 from reorder.protocol.messages import InterruptedTile, TaskOutput
+from reorder.protocol.version import Version
 
 Result = TypeVar("Result")
 CoreCall = Callable[[], None]
@@ -219,6 +220,15 @@ class Channel:
         """Return the longest-running tile that nodes have reported since the dispatch was squashed."""
         tile = self._core.window.dispatcher.tree.interrupted_tile
         return tile if tile is not None and tile.key[0] == sequence else None
+
+    def has_backups(self, version: Version) -> bool:
+        return self._core.tables.has_backups(version)
+
+    def admit_replacement(self, origin: Origin, inputs: set[Version], nbytes: int) -> bool:
+        """Return whether the launch of origin, with results of nbytes, may replace its inputs."""
+        return self.inspect_core(
+            lambda core: core.replacement.admit_launch(origin, inputs, nbytes, core.limits)
+        )
 
     def get_statistics(self) -> dict[str, int]:
         return {**self._core.statistics, "bytes_cached": self._core.cached_versions.count_bytes()}

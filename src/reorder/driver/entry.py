@@ -212,6 +212,10 @@ class Entry(Struct, eq=False):
     is_replay: bool = False
     can_reuse: bool = True
     """False once a kept result of its function has proved stale."""
+    replaces_input: bool = False
+    """It fits only if its input is dropped. See core/replacement.py."""
+    awaits_cut: bool = False
+    """It has not replaced its input, and fits once all older entries have committed."""
     dispatch_time: float = 0.0
     complete_time: float = 0.0
 

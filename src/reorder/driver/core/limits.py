@@ -60,12 +60,13 @@ class Limits(NamedTuple):
         reserve_bytes = self.reserve_bytes if new_bytes < self.reserve_bytes // 10 else 0
         return stored_bytes + new_bytes <= self.capacity_bytes + reserve_bytes
 
-    def get_spare_bytes(self, stored_bytes: int, uncopied_bytes: int, cached_bytes: int) -> int:
-        """Return the outputs that fit in the arenas now, and in the storage once they have backups.
+    def count_resident_bytes(self, stored_bytes: int, uncopied_bytes: int) -> int:
+        """Return the size of all copies of stored_bytes, of which uncopied_bytes have no backup yet."""
+        return stored_bytes + (self.replica_count - 1) * max(0, stored_bytes - uncopied_bytes)
 
-        uncopied_bytes of stored_bytes have no backup yet.
-        """
-        resident_bytes = self.replica_count * (stored_bytes - uncopied_bytes) + uncopied_bytes
+    def get_spare_bytes(self, stored_bytes: int, uncopied_bytes: int, cached_bytes: int) -> int:
+        """Return the outputs that fit in the arenas now, and in the storage once they have backups."""
+        resident_bytes = self.count_resident_bytes(stored_bytes, uncopied_bytes)
         return min(self.overlap_bytes - resident_bytes, self.capacity_bytes - stored_bytes) - cached_bytes
 
     def get_prediction_limit(self, stored_bytes: int) -> Load:

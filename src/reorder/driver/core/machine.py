@@ -22,6 +22,7 @@ from reorder.driver.core.observation import ObservationTracker
 from reorder.driver.core.reads import BlockReader
 from reorder.driver.core.recovery_policy import RecoveryPolicy, is_drain_step
 from reorder.driver.core.refill import Refiller
+from reorder.driver.core.replacement import InputReplacement
 from reorder.driver.core.replay import ReplayController
 from reorder.driver.core.request_queue import RequestQueue
 from reorder.driver.core.requests import LEVELS_WITH_DROPS, SyncRequest
@@ -66,6 +67,7 @@ class DriverCore:
     limits: Limits
     tables: RenameTables
     committer: Committer
+    replacement: InputReplacement
     _requests: RequestQueue
     _replay: ReplayController
 
@@ -138,6 +140,7 @@ class DriverCore:
             self._last_launch_position = entry.position
         if self.kernels.has_effectful_kernel(entry) and not entry.runs_to_end:
             entry.side_effects = True
+        self.replacement.submit_entry(entry)
         self.window.add_entry(entry)
 
     def add_prediction(self, prediction: Prediction) -> bool:
@@ -246,6 +249,7 @@ class DriverCore:
         elif view.members:
             self.tables = RenameTables(view.catalog, self.versions, self.cached_versions)
             self.committer = Committer(self.tables, self.link, self._cut_policy, self.statistics)
+            self.replacement = InputReplacement(self.window, self.tables, self.committer)
             self._requests = RequestQueue(
                 self.window, self.committer, self.tables, self.observations, self._reader
             )
@@ -381,7 +385,7 @@ class DriverCore:
         if self._replay.is_restoring:
             return 0
         tables, cached_bytes = self.tables, self.cached_versions.count_bytes()
-        uncopied_bytes = 0 if self.committer.has_early_copies else min(tables.new_bytes, tables.stored_bytes)
+        uncopied_bytes = 0 if self.committer.has_early_copies else tables.new_bytes
         return self.limits.get_spare_bytes(tables.stored_bytes, uncopied_bytes, cached_bytes)
 
     def _advance_refill(self) -> bool:
@@ -406,13 +410,14 @@ class DriverCore:
             self.limits = limits._replace(cluster_shape=shape)
 
     def _reserve_storage(self, entry: Entry) -> bool:
-        return self.cached_versions.prepare_dispatch(
+        return self.replacement.admit_dispatch(entry) and self.cached_versions.prepare_dispatch(
             entry, self.window, self.limits, self.tables.stored_bytes, self._replay.is_restoring
         )
 
     def _retire_and_commit(self) -> None:
         committer, dispatcher = self.committer, self.window.dispatcher
         while True:
+            self.replacement.undo_unreplaced_input(self.limits, self._requests.requests, self._now)
             while self._can_retire():
                 if not self.tables.can_bind_versions(oldest := self.window.complete[0]):
                     oldest.abort_cause = ClusterError("the launch refers to a version that has been freed")
@@ -432,6 +437,7 @@ class DriverCore:
             if committer.is_idle and (urgency := self._get_cut_urgency()):
                 request = self._requests.get_durability_request()
                 if not committer.is_blocked(dispatcher, request is not None):
+                    self.replacement.undo_dispatch()
                     committer.begin_cut(dispatcher, urgency, request, self._now)
                     continue
             if not self._can_retire():
@@ -446,7 +452,11 @@ class DriverCore:
             and not self.window.is_chain_pending
             and not (self.effect_barrier.is_pending and complete[0].runs_alone)
             and self.observations.is_verified(complete[0])
-            and not self._cut_policy.is_full(self.committer.backlog)
+            and self.replacement.admit_retirement(complete[0], self.limits)
+            and (
+                complete[0].position <= self.replacement.drop_position
+                or not self._cut_policy.is_full(self.committer.backlog)
+            )
         )
 
     def _retire_entry(self, entry: Entry) -> None:
@@ -455,6 +465,7 @@ class DriverCore:
         self.cached_versions.end_entry(entry, is_retired=True)
         self.refiller.retire_entry(entry)
         self.committer.retire_entry(entry, self._now)
+        self.replacement.retire_entry(entry)
         self.observations.retire_entry(entry)
         self.retired_load = max(self.retired_load, entry.end_load)
         self.statistics["launches_retired"] += entry.load.launches
@@ -497,7 +508,9 @@ class DriverCore:
             return False
         if self._has_failed(oldest):
             return not self._can_report_failure(oldest)
-        return oldest.state == EntryState.QUEUED and oldest.runs_alone and not self._can_run_effects(oldest)
+        return oldest.state == EntryState.QUEUED and (
+            oldest.awaits_cut or (oldest.runs_alone and not self._can_run_effects(oldest))
+        )
 
     def _get_cut_urgency(self) -> CutUrgency:
         if self._is_commit_awaited() and (
@@ -594,6 +607,8 @@ class DriverCore:
             self.window.requeue_entries()
         elif fault.kind == FaultKind.STORAGE_FULL and self.cached_versions.count_bytes():
             self.cached_versions.handle_full_storage(self.window)
+        elif fault.kind == FaultKind.STORAGE_FULL and entry.replaces_input:
+            self.replacement.undo_dispatch()
         elif fault.kind == FaultKind.STORAGE_FULL and entry.position <= self._capacity_loss_position:
             entry.abort_cause = NodeLostError(
                 "the launch was planned for the storage of a node that has left the cluster "

@@ -48,6 +48,11 @@ class StorageUsage:
             self.movable_bytes += nbytes
             self._placed_bytes[version.placement] += nbytes
 
+    def count_unshared_bytes(self, versions: Iterable[Version]) -> int:
+        """Return a lower bound of what the removal of versions frees."""
+        unshared = (item for item in versions if not (item in self._derivations or self._children.get(item)))
+        return sum(version.nbytes for version in unshared)
+
     def record_partial_write(self, stage: Stage, base: Version) -> None:
         """base and the output of stage have been added."""
         if 2 * stage.get_allocated_bytes() <= base.nbytes:

@@ -1,7 +1,7 @@
 """The retired and committed rename tables, and from them the lifetime of every version."""
 
 from collections import Counter
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Mapping
 from typing import NamedTuple
 
 from reorder.driver.core.cached_versions import CachedVersions
@@ -147,6 +147,27 @@ class RenameTables:
 
     def is_live(self, version: Version) -> bool:
         return version in self._reference_counts
+
+    def has_backups(self, version: Version) -> bool:
+        """Return whether version is committed, or in the cut in progress. Any thread may call this."""
+        return version in self._protected
+
+    def count_dead_bytes(self) -> int:
+        """Return a lower bound of what the next cut frees, if the snapshot keeps no version."""
+        return self.usage.count_unshared_bytes(item for item in self._removed if not self.is_live(item))
+
+    def count_freed_bytes(self, writes: Mapping[str, Value | None]) -> int:
+        """Return a lower bound of what the retirement of writes frees without a cut."""
+        old_values = filter(None, map(self.retired.get, writes))
+        counts = Counter(version for value in old_values for version in value.versions)
+        counts.subtract(version for value in writes.values() if value for version in value.versions)
+        return self.count_uncommitted_bytes(
+            version for version, count in counts.items() if count == self._reference_counts[version]
+        )
+
+    def count_uncommitted_bytes(self, versions: Iterable[Version]) -> int:
+        """Return a lower bound of what the death of versions frees without a cut."""
+        return self.usage.count_unshared_bytes(version for version in versions if version in self._added)
 
     def can_bind_versions(self, entry: Entry) -> bool:
         """Return whether each version in the writes of the oldest entry exists, or is one of its outputs."""
