@@ -1,6 +1,7 @@
 """A client with a scratch directory, and too little capacity for its arrays."""
 
 from contextlib import contextmanager
+from math import inf
 from pathlib import Path
 from unittest.mock import patch
 
@@ -8,6 +9,7 @@ import numpy as np
 import zarr
 
 import reorder as ro
+from reorder.driver.frontend import failed_exports
 from reorder.driver.frontend.scratch_passes import ScratchPlanner
 from reorder.primitives import shuffle_levels
 from tests.capacity_support import connect_with_capacity
@@ -36,10 +38,12 @@ def assert_single_decoding(client, directory):
 
 
 @contextmanager
-def connect_with_scratch(cluster, directory, archive_multiple=0.25, **settings):
-    with connect_with_capacity(
-        cluster, archive_multiple, scratch=directory / "scratch", **settings
-    ) as client:
+def connect_with_scratch(cluster, directory, archive_multiple=0.25, keeps_failures=False, **settings):
+    """keeps_failures replaces the running time that decides whether a failed launch keeps its objects."""
+    with (
+        patch.object(failed_exports, "MIN_KEPT_SECONDS", 0 if keeps_failures else inf),
+        connect_with_capacity(cluster, archive_multiple, scratch=directory / "scratch", **settings) as client,
+    ):
         yield client
 
 

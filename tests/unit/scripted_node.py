@@ -127,8 +127,8 @@ class ScriptedNode:
         self.add_blocks(version, values)
         return version
 
-    def add_blocks(self, version, values):
-        for block in range(version.placement.block_count):
+    def add_blocks(self, version, values, blocks=None):
+        for block in blocks or range(version.placement.block_count):
             data = values[get_region_slices(version.get_block_region(block))].tobytes()
             buffer = self.store.allocate(len(data))
             self.store.get_memory(buffer)[:] = data

@@ -341,6 +341,21 @@ def test_running_tile_survives_an_epoch(node):
     assert (calls, node.read_block(output)) == (VALUES.tolist(), EXPECTED)
 
 
+def test_block_that_finishes_across_an_epoch_is_reported_before_an_earlier_one_starts(node):
+    """Otherwise a launch of long tasks seems to stand still while its jobs are replaced."""
+    source, values = make_version(1, (2,), (1,)), VALUES[:2]
+    start_launch(node, 1, source, 2)
+    node.add_blocks(source, values, [1])
+    node.begin_epoch()
+    node.add_blocks(source, values, [0])
+    output = start_launch(node, 1, source, 3, serial=2)
+    node.finish_task()
+    node.finish_task()
+    assert (calls, node.tree.summaries[1].reused_tile_count) == ([1], 1)
+    node.finish_all_tasks()
+    assert (calls, node.read_block(output), node.tree.launches.value) == ([1, 0], [1], 1)
+
+
 def test_tiles_that_a_job_is_still_copying_survive_an_epoch(node):
     source = node.add_version(1, VALUES, (8,))
     output = start_launch(node, 1, source, 2)

@@ -216,6 +216,7 @@ class Launch:
         "_exit_reference",
         "cache_plan",
         "cached_rechunk",
+        "can_reuse",
         "checks_node_storage",
         "cost",
         "is_selection",
@@ -250,6 +251,8 @@ class Launch:
         """A built-in stage whose kernel accepts any box of tiles, so that passes may choose other blocks."""
         self.checks_node_storage = False
         """Its results can also be kept in another way, as after NodeOverflowError."""
+        self.can_reuse = True
+        """Whether nodes may adopt the results of a failed launch."""
         self.refusal_reason = ""
         """Why the results have to be stored, for the error if they do not fit."""
         self.is_selection = False

@@ -109,6 +109,8 @@ class Stage(Struct, array_like=True, gc=False):
     """Such a task holds its whole object in memory, because the store is remote."""
     keeps_object: bool = False
     """Such a task succeeds if its object exists, even with other values than its operand."""
+    exports: tuple[Operand, ...] = ()
+    """For a function whose outputs are released once they are in scratch: what reads each of them back."""
 
     @property
     def is_upload(self) -> bool:

@@ -328,7 +328,7 @@ class FrontEnd:
         """Return the entry of a fallible launch."""
         self.queue.last_fallible_index = launch.origin.launch_index
         entry = build_entry([record])
-        entry.cache_plan = launch.cache_plan
+        entry.cache_plan, entry.can_reuse = launch.cache_plan, launch.can_reuse
         entry.side_effects = record.properties.has_side_effects
         entry.stages_files = record.properties.stages_files
         entry.is_deferred = self._is_deferred(record)

@@ -1,4 +1,4 @@
-"""Deletes the arrays in scratch that no commit, snapshot or uncommitted launch refers to.
+"""Deletes the arrays in scratch that no commit, snapshot, uncommitted launch or possible retry refers to.
 
 The name of an array begins with the epoch in which its client attached. A client ignores later epochs, so one
 that has been replaced, and does not know it yet, cannot delete the arrays of its successor. The name
@@ -19,6 +19,7 @@ from typing import NamedTuple
 from reorder.driver.channel import Channel
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.entry import Entry
+from reorder.driver.frontend.failed_exports import FailedExports
 from reorder.driver.launch import Value
 from reorder.primitives.block_store import BlockStore
 from reorder.primitives.contexts import contextmanager
@@ -84,6 +85,9 @@ class ScratchCollector:
         """The arrays that may have objects."""
         self._pinned_names: set[str] = set()
         """Those of the launch that is being planned or run."""
+        self.failed_exports = FailedExports()
+        self._kept_names: set[str] = set()
+        """Those of failed_exports at the last collection."""
         self._listing_time: float | None = 0.0
         self._cut_number = -1
         self._is_settled = False
@@ -136,6 +140,7 @@ class ScratchCollector:
     def _collect_garbage(self) -> None:
         is_listing_due = self._listing_time is not None and self._listing_time <= time.monotonic()
         is_unchanged = self._is_settled and self._cut_number == self._core.tables.cut_number
+        is_unchanged &= self._kept_names == self.failed_exports.get_names()
         if not is_listing_due and (is_unchanged or not self._names or self._is_retry_pending):
             return
         try:
@@ -154,9 +159,11 @@ class ScratchCollector:
             self._listing_time = None
             names = (name for store in self._stores for name in store.list_names(self._prefix))
             self._names.update(filter(self._is_own_name, names))
-        # A name is pinned before it is listed here, and in an entry before it is unpinned.
+        # A name is pinned before it is listed here, and in an entry or kept before it is unpinned.
         self._cut_number, self._is_settled = self._core.tables.cut_number, True
         candidates = self._names.copy() - self._pinned_names
+        self._kept_names = self.failed_exports.get_names()
+        candidates -= self._kept_names
         references = Future[_References | None]()
         self._channel.post(lambda: references.set_result(_References.capture(self._core)))
         if (captured := references.result(INSPECTION_TIMEOUT)) is None:
@@ -177,6 +184,7 @@ class ScratchCollector:
 
     def close(self) -> None:
         """Delete what the last commit has dropped. Call this while the channel is still open."""
+        self.failed_exports.discard_launches()
         self._requests.put(None)
         self._thread.join()
         self._listing_time = 0.0

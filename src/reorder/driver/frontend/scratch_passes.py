@@ -251,6 +251,9 @@ class ScratchPlanner(PassPlanner):
             array, source = self._create_array(layout, version.dtype_code, is_result)
             arrays.append(array)
             sources.append(source)
+        if stage.per_tile:
+            exports = map(Operand, sources, [output.axes for output in stage.outputs])
+            stage = replace(stage, exports=tuple(exports))
         shared, slab_bytes = find_shared_reads(stage), int(SLAB_FRACTION * budget)
         boxes, inner_budget = self._plan_boxes(stage, shared, slab_bytes, can_regroup=False)
         all_markers, block_count = list[Version](), 0

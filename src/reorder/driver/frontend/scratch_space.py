@@ -1,17 +1,20 @@
 """A client's use of scratch: where new arrays go, and which launches are rewritten to use it."""
 
 import logging
-from collections.abc import Callable, Iterator
-from contextlib import suppress
+import time
+from collections.abc import Callable, Hashable, Iterator
+from contextlib import nullcontext, suppress
 
 from reorder.driver.core.requests import SyncLevel
 from reorder.driver.frontend.batch import count_bytes_per_copy
 from reorder.driver.frontend.cached_exports import plan_cached_export
+from reorder.driver.frontend.failed_exports import get_retry_key
 from reorder.driver.frontend.front_end import FrontEnd
 from reorder.driver.frontend.result_cache import copy_launch
 from reorder.driver.frontend.scratch_collector import ScratchCollector
 from reorder.driver.frontend.scratch_passes import ScratchPlanner, find_repeated_reads
 from reorder.driver.launch import Launch
+from reorder.errors import ScratchConflictError, ScratchError
 from reorder.primitives.block_store import BlockStore
 from reorder.primitives.contexts import contextmanager
 from reorder.primitives.expressions import Source, get_nbytes, is_rechunk, iterate_nodes
@@ -38,6 +41,8 @@ class ScratchSpace:
         self._collector: ScratchCollector | None = None
         self._exported_stage: Stage | None = None
         self._planned_stages: list[Stage] | None = None
+        self._has_conflict = False
+        """The last launch of a function into scratch has raised ScratchConflictError."""
 
     def attach_store(
         self, store: BlockStore | None, prefix: str, fetch_directory_ids: Callable[[], list[str]]
@@ -123,15 +128,37 @@ class ScratchSpace:
         stage, self._exported_stage = self._exported_stage, None
         is_exported = launch.stages[-1] is stage  # No later stage would wait for its objects.
         try:
+            retry_key = get_retry_key(launch) if is_exported else None
             if is_exported or self._may_spill(launch):
+                self._collector.failed_exports.discard_launches(retry_key)
                 self._rewrite_launch(launch, stage if is_exported else None)
-            yield
+            with self._track_retry(launch, retry_key) if retry_key else nullcontext():
+                yield
             if is_exported:
                 # No reader waits for an object, so this also ends a runahead fork that the launch has made.
                 self._session.waiter.wait_for_level(SyncLevel.LAUNCHES_COMMITTED)
         finally:
             self._planned_stages = None
             self._collector.unpin_names()
+
+    @contextmanager
+    def _track_retry(self, launch: Launch, retry_key: Hashable) -> Iterator[None]:
+        """Surround the run of a function into scratch. If it fails, keep its objects for a retry."""
+        assert self._collector is not None
+        failed_exports, start_time = self._collector.failed_exports, time.monotonic()
+        # The kept results of a function that has had a conflict would prove stale, and cause the next one.
+        launch.can_reuse, self._has_conflict = not self._has_conflict, False
+        try:
+            yield
+        except ScratchError as error:
+            self._has_conflict = isinstance(error, ScratchConflictError)
+            if failed_exports.discard_launches() and not self._has_conflict:
+                raise ScratchConflictError("a failed launch's objects may have filled scratch") from error
+            raise
+        except BaseException:
+            failed_exports.add_launch(retry_key, launch.stages, time.monotonic() - start_time)
+            raise
+        failed_exports.discard_launches()
 
     def _may_spill(self, launch: Launch) -> bool:
         """The cache and forwarding plan the launches that have a result which fits once."""

@@ -22,16 +22,33 @@ from reorder.node.scheduling.table import TaskTable
 from reorder.node.scheduling.task import (
     DETACHED_SECONDS,
     BlockTask,
+    ChildTask,
     ProbeTask,
     Task,
     find_block_task,
 )
+from reorder.primitives.stage import Operand, Stage, make_decoder
 from reorder.protocol.block_bytes import copy_bytes
 from reorder.protocol.messages import TaskSummary
 from reorder.storage.interface import Buffer, StorageFullError, Store
 
 REATTACH_TIMEOUT_SECONDS = 600.0
 """How long a tile without effects keeps running for a driver that may only be suspended."""
+
+
+_decode_exports = make_decoder(tuple[Operand, ...])
+
+
+class LoadTask(ChildTask):
+    """Reads the next block of an exported result from scratch, so that parent can adopt it."""
+
+    def __init__(self, parent: BlockTask, cached: KeptResult, input_keys: bytes) -> None:
+        index = len(cached.keys)
+        operand, output = _decode_exports(cached.exports)[index], parent.stage.outputs[index]
+        super().__init__(parent, Stage(parent.stage.loop, (operand,), (output,)), parent.block)
+        self.cached = cached
+        self.input_keys = input_keys
+        self.scratch_bytes = sum(self.get_output_sizes())
 
 
 class _TileAdoption(NamedTuple):
@@ -108,24 +125,42 @@ class ResultAdopter:
 
     def queue_task(self, task: BlockTask) -> None:
         """Queue task, or first its probe if there is a result that it may adopt."""
-        if self._cache.find_result(task) is None:
+        if (cached := self._cache.find_result(task)) is None:
             self._issue.add_task(task)
-        else:
-            probe = ProbeTask(task)
-            self._table.open_child(probe)
+            return
+        self._table.open_child(probe := ProbeTask(task))
+        if cached.has_launch_failed:
             self._issue.add_task(probe)
+        else:
+            self._issue.add_replay_probe(probe)
 
     def handle_input_keys(self, probe: ProbeTask, input_keys: bytes) -> None:
         """Adopt what matches input_keys, and queue the parent of probe for the rest."""
-        task = probe.parent
-        task.seconds += probe.seconds
+        probe.parent.seconds += probe.seconds
         self._table.end_task(probe)
+        self._adopt_result(probe.parent, input_keys)
+
+    def handle_load(self, load: LoadTask, has_succeeded: bool) -> None:
+        """A load fails if the client has deleted its object. The parent of load then runs."""
+        if has_succeeded:
+            self._cache.add_loaded_block(load.cached, load.output_buffers[0], len(load.parent.stage.outputs))
+        else:
+            self._cache.discard_result(load.cached)
+        self._table.end_task(load)
+        self._adopt_result(load.parent, load.input_keys)
+
+    def _adopt_result(self, task: BlockTask, input_keys: bytes) -> None:
         if (cached := self._cache.find_result(task)) is None:
             self._issue.add_task(task)
             return
         if cached.cost is not None:
             task.launch.costs.setdefault(task.key[1], cached.cost)
         matches = cached.result.match_units(input_keys)
+        if cached.is_exported and matches.any():
+            load = LoadTask(task, cached, input_keys)
+            self._table.open_child(load)
+            self._issue.add_task(load)
+            return
         is_whole = matches.all() and cached.result.digest is not None
         is_checked = self._admit_check(task, cached, matches)
         if is_whole and not is_checked:

@@ -60,6 +60,8 @@ class IssueQueue:
         """A heap, which may contain cancelled tasks."""
         self._ready_copies: deque[Task] = deque()
         """The tasks of ready that are later steps of a shuffle, and some that have left it."""
+        self._ready_probes: deque[Task] = deque()
+        """Like _ready_copies, for those that precede all others."""
         self._idle_writer_slots = list(reversed(range(slot_count, 2 * slot_count)))
         self._ready_writers: list[Task] = []
         """Like ready. No other task starts while one of them waits, which bounds the unwritten blocks."""
@@ -88,6 +90,11 @@ class IssueQueue:
         if task.key[1] and get_copied_version(task.stage) is not None:
             self._ready_copies.append(task)
 
+    def add_replay_probe(self, probe: Task) -> None:
+        """Its block has finished in an earlier epoch. No long task may delay the report of that."""
+        self.add_task(probe)
+        self._ready_probes.append(probe)
+
     def get_oldest_task(self) -> Task | None:
         while self.ready and self.ready[0].state is not READY:
             heappop(self.ready)
@@ -103,6 +110,10 @@ class IssueQueue:
             return None
         if self._budget.is_waiting() or (self.running and not self._can_start(task)):
             return None
+        while self._ready_probes:
+            if (probe := self._ready_probes.popleft()).state is READY and self._can_start(probe):
+                self.remove_task(probe)
+                return probe
         # Other nodes wait for the copy, and can receive it while this node produces the remaining blocks.
         if (
             self._ready_copies

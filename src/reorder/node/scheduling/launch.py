@@ -1,11 +1,11 @@
 """A node's record of one launch."""
 
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 from reorder.node.context import EpochContext
 from reorder.node.transfer.resolver import BlockResolver
 from reorder.primitives.input_keys import compute_signature
-from reorder.primitives.stage import Descriptor, encode_inline, make_decoder
+from reorder.primitives.stage import Descriptor, Operand, encode_inline, make_decoder
 from reorder.protocol.messages import Dispatch, TaskKey
 
 _decode_descriptor = make_decoder(Descriptor)
@@ -21,6 +21,7 @@ class NodeLaunch:
     """This node's share of one Dispatch. A running task can outlive the epoch of context and resolver."""
 
     __slots__ = (
+        "_exports",
         "_signatures",
         "_stage_bytes",
         "checked_count",
@@ -60,6 +61,7 @@ class NodeLaunch:
         self.scratch_bytes: dict[int, int] = {}
         self._stage_bytes: dict[int, bytes] = {}
         self._signatures: dict[int, bytes] = {}
+        self._exports: dict[int, bytes] = {}
 
     def get_signature(self, stage_index: int) -> bytes:
         if stage_index not in self._signatures:
@@ -69,6 +71,15 @@ class NodeLaunch:
             )
             self._signatures[stage_index] = compute_signature(stage, environment)
         return self._signatures[stage_index]
+
+    def get_exports(self, stage_index: int) -> bytes:
+        """Return Stage.exports, encoded with its payloads so that it outlasts this launch, or b""."""
+        if not (exports := self.descriptor.stages[stage_index].exports):
+            return b""
+        if stage_index not in self._exports:
+            decode = make_decoder(tuple[Operand, ...], cast(dict[bytes, bytes], self.payloads))
+            self._exports[stage_index] = encode_inline(decode(encode_inline(exports)))
+        return self._exports[stage_index]
 
     def require_equal_objects(self) -> None:
         """A task has printed, so an object from another run of it might contradict its text."""

@@ -3,6 +3,8 @@
 While a result's version lives, the record costs no memory of the store. When its launch fails or its epoch
 ends, its blocks get names of CACHE_VERSION_ID, which no reader can request and which a full store discards.
 
+A block that has gone to scratch is loaded from there when a retry adopts it.
+
 A replay, which has the same output serial, may adopt any result of its launch: each is one valid execution
 of it. Any other launch may adopt only the reproducible results of a launch that failed or was interrupted.
 """
@@ -51,6 +53,10 @@ class KeptResult(Struct, eq=False):
     cost: StageCost | None
     is_reproducible: bool
     keys: list[BlockKey]
+    exports: bytes = b""
+    """See NodeLaunch.get_exports."""
+    is_exported: bool = False
+    """Its blocks are in scratch. keys names the first ones, which have been loaded."""
     has_launch_failed: bool = False
     expiry_time: float | None = None
 
@@ -67,6 +73,7 @@ def _describe_result(task: BlockTask, result: BlockResult) -> KeptResult:
         launch.costs.get(task.key[1]),
         not (result.properties or launch.command.side_effects),
         task.get_output_keys(),
+        launch.get_exports(task.key[1]),
     )
 
 
@@ -133,12 +140,19 @@ class KeptResults:
                 cached.serial == serial or (cached.has_launch_failed and not task.launch.command.side_effects)
             )
             and cached.signature == task.launch.get_signature(task.key[1])
-            and self.has_blocks(cached)
+            and (cached.is_exported or self.has_blocks(cached))
         ]
         return max(reversed(candidates), key=lambda cached: cached.serial == serial, default=None)
 
     def has_blocks(self, cached: KeptResult) -> bool:
-        return all(key in self._store for key in cached.keys)
+        return not cached.is_exported and all(key in self._store for key in cached.keys)
+
+    def add_loaded_block(self, cached: KeptResult, buffer: Buffer, output_count: int) -> None:
+        """Give an exported result its next block, unless it has been discarded meanwhile."""
+        if cached in self._retained.get(cached.block, ()):
+            cached.keys.append(self._allocate_key())
+            self._store.insert(cached.keys[-1], buffer)
+            cached.is_exported = len(cached.keys) < output_count
 
     def discard_result(self, cached: KeptResult) -> None:
         if cached in (results := self._retained.get(cached.block, [])):
@@ -209,7 +223,12 @@ class KeptResults:
         for cached in results:
             if cached.is_reproducible:
                 cached.has_launch_failed = True
-                self._retain_result(cached)
+                if cached.exports and not any(key in self._store for key in cached.keys):
+                    # A block is released only after its writer has created or compared its object.
+                    cached.keys, cached.is_exported = [], True
+                    self._retained.setdefault(cached.block, []).append(cached)
+                else:
+                    self._retain_result(cached)
 
     def _retain_result(self, cached: KeptResult) -> None:
         if self.has_blocks(cached):

@@ -24,7 +24,7 @@ from reorder.node.scheduling.actions import (
     TaskFinished,
     Tick,
 )
-from reorder.node.scheduling.adoption import ResultAdopter
+from reorder.node.scheduling.adoption import LoadTask, ResultAdopter
 from reorder.node.scheduling.assembly import plan_part_targets
 from reorder.node.scheduling.backups import BackupScheduler
 from reorder.node.scheduling.finished import FinishedTasks
@@ -512,7 +512,7 @@ class Scheduler:
         self.finished_count += 1
         seconds = now - task.attempt.start_time
         task.seconds += seconds
-        if result.status is _SUCCESS and not task.is_cancelled and type(task) is not ProbeTask:
+        if result.status is _SUCCESS and not task.is_cancelled and type(task) not in (ProbeTask, LoadTask):
             self._backups.record_attempt(task, seconds)
         if result.read_bytes:
             self._context.tree.statistics["bytes_read"] += result.read_bytes
@@ -531,6 +531,8 @@ class Scheduler:
             self._thief.return_result(task, result)
         elif isinstance(task, ProbeTask):
             self._adopter.handle_input_keys(task, result.input_keys)
+        elif isinstance(task, LoadTask):
+            self._adopter.handle_load(task, result.status is _SUCCESS and not result.failures)
         elif isinstance(task, (BlockTask, Subtask)):
             if task.attempt.has_requested_keys and isinstance(task, BlockTask) and has_finished_tiles(result):
                 costs.record_block_cost(task, result, now)
@@ -577,7 +579,7 @@ class Scheduler:
             self._table.cancel_task(task)
         elif crash is None:
             self._repeat_task(task)
-        elif isinstance(task, ProbeTask):
+        elif isinstance(task, (ProbeTask, LoadTask)):
             self._table.end_task(task)
             self.issue.add_task(task.parent)  # It adopts nothing, and can move to another host.
         elif isinstance(task, GrantedTask):

@@ -1,0 +1,10 @@
+# A launch of long tasks seemed to stand still
+
+- **Found by:** A test of a Slurm cluster with tasks of 23 s and a wall time of 60 s.
+- **Symptom:** In about one run of three, the launch was cancelled because no task had finished during two replacements of the jobs, although tasks did.
+- **Cause:** A task that finishes across an epoch is reported only once a probe has compared its inputs. That probe had the priority of its block, so it waited for every earlier block
+  that the node had taken over, until the next epoch.
+- **Fix:** The probes of a replay start before all other tasks.
+- **Failed attempts:** See [the first fix](batch-jobs-not-replaced.md).
+- **Cost:** None measured. The probes ran anyway.
+- **Test:** `test_block_that_finishes_across_an_epoch_is_reported_before_an_earlier_one_starts` in `tests/unit/test_node_scheduler.py`.
