@@ -128,6 +128,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Tiles of xr.map_blocks had no encoding](encodings-of-mapped-tiles.md)
 - [An endless tile with effects hid an earlier error](endless-tile-with-effects.md)
 - [An ENVI header named the staging directory](envi-header-names-staging-path.md)
+- [Each new epoch restarted a write](epochs-restart-writes.md)
 - [Segments with equal inode numbers became one block](equal-inode-numbers.md)
 - [A task's error in `close()` freed both values of a saved array](error-in-close-frees-successor.md)
 - [An error in `close()` freed the successor of an array in a reference cycle](error-in-close-keeps-cycle.md)
@@ -164,6 +165,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A result of a file replaced a durable array, and was not stored](file-result-replaces-durable-array.md)
 - [The files of one write were published one by one](files-are-published-one-by-one.md)
 - [find_failures listed good tiles after an overwrite](find-failures-after-overwrite.md)
+- [A launch of long tasks seemed to stand still](finished-tasks-reported-late.md)
 - [The first attribute of a package's function did not reach tasks](first-attribute-of-package-function.md)
 - [Fixes by release](fixes-by-release.md)
 - [The test of interrupted locks ended early](flaky-lock-test.md)
@@ -403,6 +405,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A rewritten file with its old mtime passed as unchanged](restored-mtime.md)
 - [`LocalCluster` and `reorder up` imposed their default settings on a stored cluster](resumed-cluster-changes-settings.md)
 - [Resumed blocks could mix two processor levels](resumption-across-levels.md)
+- [A retry into scratch repeated every tile, or conflicted with itself](retry-into-scratch.md)
 - [A function that a task returned after a closure lost its identity](returned-helper-loses-identity.md)
 - [A function of the script that a task returned was a copy](returned-script-function.md)
 - [A returning node repeated running and finished tasks](returning-node-repeats-tasks.md)

@@ -19,6 +19,6 @@
 - **Test:** `test_dead_job_is_replaced_although_its_final_state_is_unknown`, `test_lone_job_of_a_lowered_target_has_a_node_for_each_copy`, and in
   `tests/unit/test_batch_policy.py` the tests from `test_progress_is_a_task_that_has_finished_in_no_earlier_epoch` on.
 
-Still open: `long_launch_is_cancelled_although_tasks_finish` failed in one of three runs after the fix. Its tasks take 23 s or more, with a wall time of 60 s.
+The first fix was incomplete: `long_launch_is_cancelled_although_tasks_finish` failed in one of three runs after the fix. Its tasks take 23 s or more, with a wall time of 60 s.
 In traces of three further runs, the driver got no report for 30 to 38 s after an epoch, while about 30 chunks were read. So tasks that run across an epoch
-seem to be reported late, and two replacements can pass meanwhile. There was no time to confirm that, or to force it in a test.
+seem to be reported late, and two replacements can pass meanwhile. That had [its own cause](finished-tasks-reported-late.md).
