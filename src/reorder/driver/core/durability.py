@@ -48,7 +48,7 @@ def _get_name(key: str) -> str:
     return key.removeprefix(SNAPSHOT_PREFIX).partition(PART_SEPARATOR)[0]
 
 
-def _reads_file(value: Value) -> bool:
+def reads_file(value: Value) -> bool:
     return any(type(leaf) is Source for leaf in iterate_leaves(value.expression))
 
 
@@ -75,7 +75,7 @@ class Replacements(NamedTuple):
     likely: dict[str, Value]
     """They are stored if they fit."""
     possible: dict[str, Value]
-    """They are stored if they are small."""
+    """They are stored while they are small together."""
 
 
 class Snapshot:
@@ -114,7 +114,7 @@ class Snapshot:
 
     def record_sync(self, values: Mapping[str, Value]) -> None:
         self._synced_shapes = {
-            key: item.expression.shape for key, item in values.items() if not _reads_file(item)
+            key: item.expression.shape for key, item in values.items() if not reads_file(item)
         }
         self._stored_shapes = {
             shape
@@ -123,19 +123,26 @@ class Snapshot:
             >= get_nbytes(values[key].expression)
         }
 
+    def find_stored_shape(self, key: str) -> tuple[int, ...] | None:
+        """Return the shape of key, if it was durable at the last sync and is no constant or description."""
+        shape = self._synced_shapes.get(key)
+        return shape if shape in self._stored_shapes else None
+
+    def is_new_reference(self, key: str, value: Value) -> bool:
+        """Return whether value needs a file, and no sync has accepted that."""
+        return (
+            self.allowed_references.get(key) is not value.expression
+            and self._covers(key)
+            and reads_file(value)
+        )
+
     def find_replacements(self, table: Mapping[str, Value], view: View, stored_bytes: int) -> Replacements:
         """The driver sees no variable names, so any value of a file may replace a synced array of table.
 
         That is likely for a result of a stored array, and if more such arrays of its shape are gone than
         table has new ones that need no file. A result in scratch has lost its operands, so it always blocks.
         """
-        values = {
-            key: value
-            for key, value in table.items()
-            if self.allowed_references.get(key) is not value.expression
-            and self._covers(key)
-            and _reads_file(value)
-        }
+        values = {key: value for key, value in table.items() if self.is_new_reference(key, value)}
         replacements = Replacements({}, {}, {})
         if not values or not (lost_keys := self._synced_shapes.keys() - (table.keys() - values.keys())):
             return replacements
@@ -143,7 +150,7 @@ class Snapshot:
         new_counts = Counter(
             value.expression.shape
             for key, value in table.items()
-            if key not in self._synced_shapes and not _reads_file(value)
+            if key not in self._synced_shapes and not reads_file(value)
         )
         free_bytes = count_free_disk_bytes(view, stored_bytes)
         for key, value in values.items():

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from reorder.driver.backend import Backend
 from reorder.driver.call_site import CallerState
 from reorder.driver.channel import ALL_LAUNCHES, WAIT_SLICE_SECONDS
-from reorder.driver.core.durability import SNAPSHOT_PREFIX, Replacements, count_free_disk_bytes
+from reorder.driver.core.durability import SNAPSHOT_PREFIX
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.core.reads import BypassingRead, ReadRequest, count_transferred_bytes
 from reorder.driver.core.requests import BlockRequest, SyncLevel, SyncRequest
@@ -25,17 +25,19 @@ from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.faults import ArrayFactory, Fault, FaultHistory, label_registers
 from reorder.driver.frontend.front_end import FrontEnd
 from reorder.driver.frontend.registers import FORWARDED_PREFIX
-from reorder.driver.frontend.result_cache import WORKING_SET_FACTOR
+from reorder.driver.frontend.replacement_storage import (
+    ReplacementStorage,
+    count_free_durable_bytes,
+    store_array,
+)
 from reorder.driver.frontend.scratch_space import ScratchSpace
-from reorder.driver.launch import PUBLISHED_PREFIX, Launch, Register, Value, create_register
+from reorder.driver.launch import PUBLISHED_PREFIX, Launch, Register, create_register
 from reorder.errors import (
     SHUTDOWN_MESSAGE,
     ClusterError,
     ClusterMemoryError,
-    CorruptSourceError,
     DataLostError,
     LaunchCancelledError,
-    SourceChangedError,
 )
 from reorder.primitives.contexts import contextmanager
 from reorder.primitives.expressions import (
@@ -107,6 +109,7 @@ class Session(FrontEnd):
         self.checkpoint_error = ""
         """Of the last automatic checkpoint, if it has failed."""
         self._bytes_gathered = 0
+        self._replacements = ReplacementStorage(self, self.commit)
         self._reported_values = self.channel.get_committed_values()
         """The committed arrays when the program last learned that the snapshot is behind, or attached."""
         self._inherited_versions |= self.channel.snapshot.get_superseded_versions()
@@ -151,6 +154,7 @@ class Session(FrontEnd):
         with self.lock:
             if durable:
                 self.enter_sync_point()
+                self._replacements.resolve_withheld_drops()
                 self._store_derived_arrays()
             else:
                 self.commit()
@@ -182,51 +186,17 @@ class Session(FrontEnd):
 
     def _check_snapshot(self, repeats_error: bool) -> None:
         """Without repeats_error, raise only for an unreported value."""
+        self._replacements.resolve_withheld_drops()
         snapshot = self.channel.snapshot
         raises = not snapshot.is_behind or repeats_error or self._has_unreported_values()
-        if raises and any(replacements := self._find_replacements()):
-            self._store_replacements(replacements)
+        if raises and any(replacements := self._replacements.find_values()):
+            self._replacements.store_values(replacements)
             self.waiter.wait_for_level(SyncLevel.COMMITTED)
         if snapshot.is_behind:
             self._advance_snapshot(SyncLevel.SNAPSHOT, raises)
 
-    def _find_replacements(self) -> Replacements:
-        def find_in_core(core: DriverCore) -> Replacements:
-            tables = core.tables
-            return tables.snapshot.find_replacements(
-                tables.retired, core.window.dispatcher.view, tables.stored_bytes
-            )
-
-        return (
-            self.inspect_core(find_in_core)
-            if self.channel.snapshot.has_replacements
-            else Replacements({}, {}, {})
-        )
-
     def get_free_durable_bytes(self) -> int:
-        """Like get_free_bytes, for an array that must also fit on the disks."""
-        if not (view := self.channel.view):
-            return self.get_free_bytes()
-        return min(self.get_free_bytes(), count_free_disk_bytes(view, self.channel.stored_bytes))
-
-    def _store_replacements(self, replacements: Replacements) -> None:
-        """One that is too large or unreadable stays an expression. At exit, it has no register."""
-        registers = {register.key: register for register in self.get_registers()}
-        snapshot, unheld_keys = self.channel.snapshot, self.faults.get_unheld_keys()
-        for key, value in (replacements.blocking | replacements.likely | replacements.possible).items():
-            is_exempt = key in unheld_keys
-            if not is_exempt and (key not in replacements.possible or self._is_small(value)):
-                try:
-                    self._store_array(registers.get(key) or Register(self, key, value))
-                except (ClusterMemoryError, SourceChangedError, CorruptSourceError, OSError) as error:
-                    self.waiter.delivery.untrack_error(error)  # The caller has committed all else.
-                    is_exempt = key in replacements.possible
-            if is_exempt:
-                snapshot.allowed_references = {**snapshot.allowed_references, key: value.expression}
-
-    def _is_small(self, value: Value) -> bool:
-        nbytes = WORKING_SET_FACTOR * get_nbytes(value.expression)
-        return nbytes <= self.get_free_durable_bytes() and not value.expression.dtype.hasobject
+        return count_free_durable_bytes(self)
 
     @contextmanager
     def suppress_shortage(self) -> Iterator[None]:
@@ -257,12 +227,7 @@ class Session(FrontEnd):
         unheld_keys = self.faults.get_unheld_keys() | set(self.registers.orphans)
         for register in self.get_registers():
             if register.key not in unheld_keys and is_derived(register.get_value().expression):
-                self._store_array(register)
-
-    def _store_array(self, register: Register) -> None:
-        with self.begin_launch("sync", wait=True) as launch:
-            value = register.get_value()
-            launch.assign(register, launch.evaluate(value.expression, value.tiles))
+                store_array(self, register)
 
     def wait_until_observable(self, except_held: bool = False) -> None:
         """Wait until the results of every launch may reach the program, or raise the first error.
@@ -431,13 +396,15 @@ class Session(FrontEnd):
         ):
             self.enter_sync_point(operation)
             is_lost = self._advance_snapshot(SyncLevel.SNAPSHOT, raises=False)
-            if snapshot.superseded and self._find_replacements().blocking:
+            if snapshot.superseded and self._replacements.find_values().blocking:
                 snapshot.is_pinned = True
         return is_lost or snapshot.is_pinned
 
     def recover_arrays(self) -> dict[str, Any]:
         with self.lock:
             self.check_open()
+            self.queue.log_drops()
+            self._replacements.resolve_withheld_drops()
             snapshot, orphans = self.channel.snapshot, self.registers.orphans
             # The caller may drop the result at once, so this precedes any drop.
             self.queue.recovered_keys |= orphans.keys() & snapshot.inherited_names

@@ -21,6 +21,7 @@ from reorder.driver.frontend.output import OutputRelease
 from reorder.driver.frontend.registers import RegisterFile
 from reorder.driver.frontend.thread_rollbacks import ThreadRollbacks, get_thread_id
 from reorder.driver.frontend.views import ViewTracker
+from reorder.driver.frontend.withheld_drops import WithheldDrops
 from reorder.driver.launch import Launch, Origin, Register, Value
 
 MAX_BATCH_STAGES = 128
@@ -74,6 +75,7 @@ class LaunchQueue:
         """The interpreter exits, and has released variables that the program has not dropped."""
         self.recovered_keys: set[str] = set()
         """The arrays of an earlier client's snapshot that recover_arrays has returned."""
+        self.withheld_drops = WithheldDrops(registers)
         self._is_timer_flushing = False
         self.launch_count = 0
         self.last_fallible_index = 0
@@ -123,14 +125,23 @@ class LaunchQueue:
     def log_drops(self) -> None:
         dropped, index = self.registers.dropped, 0
         count = len(dropped)  # A register that dies after the next line is left to the next call.
-        postponed_keys = self._get_postponed_keys()
+        postponed_keys = self._get_postponed_keys() if count else ()
         for _ in range(count):
             if (key := dropped[index].key) in postponed_keys:
                 index += 1
                 continue
             if self.registers.is_current(dropped[index]):
-                apply_steps(self.registers.plan_retention(key, self.launch_count) or self.plan_drop(key))
+                self._log_drop(key)
             del dropped[index]
+
+    def _log_drop(self, key: str) -> None:
+        apply_steps(self.registers.plan_retention(key, self.launch_count) or self.plan_drop(key))
+
+    def release_withheld_drops(self) -> None:
+        for key in self.registers.get_released_keys():
+            if key in self.withheld_drops.keys:
+                self._log_drop(key)
+        self.withheld_drops.keys.clear()
 
     def get_snapshot_keys(self) -> Container[str]:
         """Return the keys of the program's arrays that outlast it."""
@@ -138,7 +149,11 @@ class LaunchQueue:
 
     def _get_postponed_keys(self) -> Container[str]:
         """Their drops wait for a call, because the return from main() releases variables before the exit."""
-        return self.get_snapshot_keys() if self._is_timer_flushing or self.is_exiting else ()
+        if self._is_timer_flushing or self.is_exiting:
+            return self.get_snapshot_keys()
+        if (snapshot := self.channel.snapshot).is_active:
+            self.withheld_drops.add_keys(self.registers.get_released_keys(), snapshot)
+        return self.withheld_drops.keys
 
     def prepare_operation(self) -> None:
         """Catch up with what happened since the last operation. No launch may be in progress."""
