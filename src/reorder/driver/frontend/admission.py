@@ -177,7 +177,16 @@ class Admission:
                 self._waiter.wait_for_level(level)
                 if self._can_store(nbytes):
                     return True
+            if self._free_withheld_arrays() and self._can_store(nbytes):
+                return True
         return self._request_shard_return(nbytes)
+
+    def _free_withheld_arrays(self) -> bool:
+        """Return whether there were any. The program has dropped them, and may rely on their space."""
+        if has_keys := bool(self._queue.withheld_drops.keys):
+            self._queue.release_withheld_drops()
+            self._waiter.wait_for_level(SyncLevel.COMMITTED)
+        return has_keys
 
     def reclaim_node_storage(self, result: Version, inputs: Collection[Version], new_bytes: int = 0) -> bool:
         """Like reclaim_storage, for the blocks of result on each node. new_bytes of inputs are new too."""
@@ -193,7 +202,7 @@ class Admission:
             return True
         # A commit would copy a version that the next line may replace, and could itself overfill a node.
         self._waiter.wait_for_level(SyncLevel.OBSERVABLE)
-        return has_space(is_rest_even=True)
+        return has_space(is_rest_even=True) or (self._free_withheld_arrays() and has_space(is_rest_even=True))
 
     def check_node_storage(self, launch: Launch) -> None:
         """Raise NodeOverflowError if the results of launch, as its passes place them, overfill a node."""
