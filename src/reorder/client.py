@@ -510,7 +510,7 @@ class Client:
                 if wait and checkpointer.has_pending_names():
                     series, address = checkpointer.series, self._absolute_address
                     later_steps.callback(
-                        write_after_exit, address, series.publication_time, series.unacknowledged_digests
+                        write_after_exit, address, series.superseded_number, series.unacknowledged_digests
                     )
                 checkpointer.stop_thread()
             self._close(wait, keep_arrays)

@@ -28,7 +28,7 @@ from reorder.driver.settings import Settings
 from reorder.errors import ClusterError, NodeLostError
 from reorder.files.checkpoints.client_writing import ClientWrite
 from reorder.files.checkpoints.cluster_records import read_cluster_record
-from reorder.files.checkpoints.final_writes import announce_final_write
+from reorder.files.checkpoints.final_writes import announce_final_write, mark_cluster_saved
 from reorder.files.checkpoints.restoring import add_store_credentials
 from reorder.files.checkpoints.threads import POLL_SECONDS, BackgroundWrite, StoreProbe
 from reorder.files.object_store.block_store import open_block_store
@@ -61,7 +61,7 @@ _logger = logging.getLogger("reorder.checkpoint")
 def _apply_client_state(series: CheckpointSeries, state: str) -> None:
     """state is empty, or what deploy.checkpointing.write_after_exit has passed on."""
     if state:
-        series.publication_time, series.unacknowledged_digests = json.loads(state)
+        series.superseded_number, series.unacknowledged_digests = json.loads(state)
 
 
 class _StandbyClient(Client):
@@ -143,6 +143,7 @@ class CommitReader:
             cause = error
         if unsaved_names := series.list_unsaved_names(self.names):
             raise ClusterError(series.describe_unsaved_names(self.names, unsaved_names, cause))
+        mark_cluster_saved(self.store, series.cluster_id)
 
     def needs_tasks(self, address: str) -> bool:
         """Return whether the wall time would end this process's write, or a name that it cannot read."""
@@ -230,7 +231,7 @@ def finish_checkpoints(
     """Detach the client, write what is pending, and yield an error message or None.
 
     No client can attach inside the block, which is to stop the cluster. Only the standby passes
-    is_reported_elsewhere. Any other process raises if its host lacks the directory.
+    is_reported_elsewhere. Any other process raises if its host lacks the store.
     """
 
     def attach_client() -> _StandbyClient:
@@ -249,7 +250,7 @@ def finish_checkpoints(
             if isinstance(error, UnsharedStoreError) and is_reported_elsewhere is None:
                 raise ClusterError(
                     f"the client was detached, but the cluster was not stopped, because {error}. Repeat the "
-                    "command on a host that has that directory"
+                    "command on a host that reaches that store"
                 ) from None
             message = str(error)
         yield message

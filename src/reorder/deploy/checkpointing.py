@@ -84,9 +84,9 @@ def _wait_for_message(process: subprocess.Popen[bytes]) -> str | None:
     return message or f"the process that writes the checkpoint has exited with status {process.returncode}"
 
 
-def write_after_exit(address: str, publication_time: float, unacknowledged_digests: dict[str, str]) -> None:
+def write_after_exit(address: str, superseded_number: int, unacknowledged_digests: dict[str, str]) -> None:
     """Write the names of a client that has detached. An exiting interpreter cannot start the requests."""
-    state = json.dumps([publication_time, unacknowledged_digests])
+    state = json.dumps([superseded_number, unacknowledged_digests])
     if message := _wait_for_message(_start_process(subprocess.DEVNULL, "exit", address, state)):
         raise ClusterError(message)
 

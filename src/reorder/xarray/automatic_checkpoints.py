@@ -24,6 +24,7 @@ from reorder.files.checkpoints import cluster_records
 from reorder.files.checkpoints.catalog import describe_checkpoint, read_catalog
 from reorder.files.checkpoints.client_writing import ClientWrite, fetch_committed_blocks
 from reorder.files.checkpoints.cluster_records import ClusterRecord
+from reorder.files.checkpoints.final_writes import mark_cluster_open, mark_cluster_saved
 from reorder.files.checkpoints.restoring import plan_hold_update
 from reorder.files.checkpoints.threads import BackgroundWrite, StoreProbe
 from reorder.files.checkpoints.writing import TaskWrite, write_arrays
@@ -168,7 +169,8 @@ class Checkpointer:
         was_saved = name not in series.list_unsaved_names(list_published_names(self._session, self._names))
         try:
             yield
-            self._write_publication(name)
+            with series.record_publication():
+                self._write_publication(name)
         except BaseException:
             if was_saved:
                 digests = list_published_names(self._session, self._names).digests
@@ -178,7 +180,7 @@ class Checkpointer:
     def _write_publication(self, name: str) -> None:
         """Raise if returning could lose more work than the interval allows."""
         series = self.series
-        series.publication_time, self.has_published = time.time(), True
+        self.has_published = True
         series.unacknowledged_digests.pop(name, None)
         if self._retry_time == inf:
             self._retry_time, self._error, self._failure_time = -inf, None, inf
@@ -255,6 +257,8 @@ class Checkpointer:
         """
         self._is_ending = True
         self._write_all_names(checks_store)
+        with suppress(TimeoutError):
+            self._call_store(lambda: mark_cluster_saved(self.store, self.series.cluster_id))
 
     def _write_all_names(self, checks_store: bool = False) -> None:
         def is_saved() -> bool:
@@ -343,7 +347,11 @@ class Checkpointer:
                     self._retry_time = time.monotonic() + RETRY_SECONDS
 
     def _supervise_writes(self, pause: ProgramPause | None, repeats_failures: bool) -> None:
-        """The client writes while the tasks have to wait or cannot run. They cancel it if they can begin."""
+        """The client writes while the tasks have to wait or cannot run. They cancel it if they can begin.
+
+        It also writes beside tasks that take very long, because the store may block only the nodes.
+        """
+        stall_time = time.monotonic() + FINAL_STORE_TIMEOUT
         probe = StoreProbe(self.store, FINAL_STORE_TIMEOUT if self._is_ending else STORE_TIMEOUT)
         tasks: BackgroundWrite[None] | None = None
         client: BackgroundWrite[bool] | None = None
@@ -359,7 +367,7 @@ class Checkpointer:
                     if not self._can_commit():
                         tasks.is_cancelled.set()
                         tasks = None
-                if tasks is None or (pause is not None and pause.is_delayed):
+                if tasks is None or (pause is not None and pause.is_delayed) or time.monotonic() > stall_time:
                     if tasks is not None and pause is not None:
                         self._cancel_near_deadline(pause)
                     if client is None:
@@ -452,6 +460,7 @@ class Checkpointer:
         record_latest_checkpoint(self._session, self.store, describe_checkpoint(written.manifest))
         register_refill_sources(self._session, self.series, written.manifest, written.names)
         self.series.record_checkpoint(written.manifest)
+        mark_cluster_open(self.store, self.series.cluster_id)
 
     def _prune_store(self) -> None:
         try:

@@ -26,7 +26,7 @@ from reorder.files.checkpoints.catalog import (
     read_manifest,
 )
 from reorder.files.checkpoints.cluster_records import ClusterRecord
-from reorder.files.checkpoints.final_writes import wait_for_final_writes
+from reorder.files.checkpoints.final_writes import report_open_clusters, wait_for_final_writes
 from reorder.files.checkpoints.objects import check_objects_exist
 from reorder.files.checkpoints.restoring import add_refill_sources, add_store_credentials
 from reorder.primitives.block_store import BlockStore
@@ -42,7 +42,7 @@ _logger = logging.getLogger("reorder.checkpoint")
 
 
 class UnsharedStoreError(ClusterError):
-    """The directory of this process is not that of the nodes."""
+    """The store of this process is not that of the nodes."""
 
 
 def list_published_names(session: Session, previous: CommittedNames | None = None) -> CommittedNames:
@@ -63,8 +63,9 @@ def open_series(
     if (record := cluster_records.read_cluster_record(store, cluster_id)) is None:
         if not is_final:
             wait_for_final_writes(store)
-        elif not store.is_remote:
-            _check_directory_is_shared(session, store)
+            report_open_clusters(store, cluster_id)
+        else:
+            _check_store_is_shared(session, store)
         series = CheckpointSeries(store, cluster_id, _resume_names(session, store, cluster_id, connection))
         series.save_record()
         return series
@@ -79,17 +80,15 @@ def open_series(
     return series
 
 
-def _check_directory_is_shared(session: Session, store: BlockStore) -> None:
-    """A host without the mount would create the directory on its own disk."""
+def _check_store_is_shared(session: Session, store: BlockStore) -> None:
+    """A host without the mount would create the directory on its own disk, and localhost differs by host."""
     store.put_object(key := f"probe-{secrets.token_hex(8)}", [b""])
     try:
         (contents,) = map_items(session, "checkpoint", store.read_object, [key])
     finally:
         store.delete_objects([key])
     if contents is None:
-        raise UnsharedStoreError(
-            f"checkpoint={store.url!r} is another directory on this host than on the nodes"
-        )
+        raise UnsharedStoreError(f"checkpoint={store.url!r} is another store on this host than on the nodes")
 
 
 def _resume_names(

@@ -3,9 +3,9 @@
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from concurrent.futures import CancelledError
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from hashlib import blake2b
 from typing import Any, NamedTuple
 
@@ -150,7 +150,10 @@ class CheckpointSeries:
 
     def __init__(self, store: BlockStore, cluster_id: str, record: ClusterRecord) -> None:
         self.store, self.cluster_id, self.record = store, cluster_id, record
-        self.publication_time = record.publication_time
+        self.superseded_number = record.superseded_number
+        self._observed_number = 0
+        """The latest automatic checkpoint that this process has seen."""
+        self._active_publications: list[object] = []
         self.unacknowledged_digests = dict(record.unacknowledged_digests)
         self.attachment_number = 0
         """The latest checkpoint when this driver attached. It can have a later cut only after a rollback."""
@@ -158,6 +161,22 @@ class CheckpointSeries:
         self._saved_cut_numbers: dict[str, int] = {}
         """By name, the last commit at which this process has written its value or its absence."""
         self._record_lock = threading.Lock()
+
+    @contextmanager
+    def record_publication(self) -> Iterator[None]:
+        """Surround a publish. It follows each checkpoint that this process sees before the block ends."""
+        self._active_publications.append(token := object())
+        try:
+            self._observe_checkpoint(self._observed_number)
+            yield
+        finally:
+            self._active_publications.remove(token)
+
+    def _observe_checkpoint(self, number: int) -> None:
+        with self._record_lock:
+            self._observed_number = number
+            if self._active_publications:
+                self.superseded_number = number
 
     def list_changed_names(self, names: CommittedNames) -> set[str]:
         """Return those that were published or unpublished since the last checkpoint."""
@@ -224,7 +243,7 @@ class CheckpointSeries:
     def save_record(self) -> None:
         record = replace(
             self.record,
-            publication_time=self.publication_time,
+            superseded_number=self.superseded_number,
             unacknowledged_digests=dict(self.unacknowledged_digests),
         )
         cluster_records.write_cluster_record(self.store, self.cluster_id, record)
@@ -244,6 +263,7 @@ class CheckpointSeries:
         if (number := find_automatic_number(self.store, catalog)) is not None:
             with suppress(CorruptSourceError):
                 latest = read_manifest(self.store, number)
+        self._observe_checkpoint(latest.number if latest else 0)
         is_superseded = latest is not None and latest.number > self.record.number
         if self.record.number not in (0, *catalog.checkpoint_numbers) and not is_superseded:
             self._forget_checkpoint(self.record.number, catalog)
@@ -267,7 +287,7 @@ class CheckpointSeries:
         if latest.writer == self.cluster_id:
             if latest.cut_number > names.cut_number and latest.number > self.attachment_number:
                 raise ClusterError(f"checkpoint number {latest.number} is of a later commit")
-        elif latest.number > self.record.number and latest.time.timestamp() > self.publication_time:
+        elif latest.number > self.record.number and latest.number != self.superseded_number:
             raise SupersededError(
                 f"another cluster has since written checkpoint number {latest.number} there. Call "
                 "client.checkpoint with another URL to keep them, or publish a name to supersede that "

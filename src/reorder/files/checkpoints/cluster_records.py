@@ -36,8 +36,8 @@ class ClusterRecord(Struct):
     """Of the objects that one write has added to the store."""
     write_node_count: int = 0
     """Of the write that took max_write_seconds."""
-    publication_time: float = 0.0
-    """The Unix time of the last publish or unpublish that a writer of this record knew of."""
+    superseded_number: int = 0
+    """The automatic checkpoint that is known to precede the cluster's last publish or unpublish."""
     inherited_digests: dict[str, str] = {}
     """Of the values of a restored backup. They are not in that checkpoint, and may be older."""
     unacknowledged_digests: dict[str, str] = {}

@@ -1,6 +1,8 @@
 """Lets the next cluster wait for the final checkpoint of one whose owner has exited, as a kernel does.
 
 The writer keeps changing an object. The next cluster waits while it changes, by its own monotonic clock.
+A store that refuses the final checkpoint may also refuse the report of that, so each earlier checkpoint
+marks its cluster as open, and only a successful end removes the marker.
 """
 
 import logging
@@ -12,9 +14,10 @@ from contextlib import contextmanager, suppress
 
 from reorder.errors import ClusterError
 from reorder.files.checkpoints.threads import POLL_SECONDS, BackgroundWrite
-from reorder.primitives.block_store import BlockStore
+from reorder.primitives.block_store import TEMPORARY_SUFFIX, BlockStore
 
 CLOSING_PREFIX = "closing"
+OPEN_PREFIX = "open"
 RENEWAL_SECONDS = 2.0
 EXPIRY_SECONDS = 20.0
 _FAILURE_PREFIX = b"failed: "
@@ -66,3 +69,24 @@ def wait_for_final_writes(store: BlockStore) -> None:
                 continue
             store.delete_objects([key])
             break
+
+
+def mark_cluster_open(store: BlockStore, cluster_id: str) -> None:
+    with suppress(OSError):  # The next checkpoint tries again.
+        store.put_object(f"{OPEN_PREFIX}/{cluster_id}", [b""])
+
+
+def mark_cluster_saved(store: BlockStore, cluster_id: str) -> None:
+    with suppress(OSError):  # The next cluster then warns without need.
+        store.delete_objects([f"{OPEN_PREFIX}/{cluster_id}"])
+
+
+def report_open_clusters(store: BlockStore, own_cluster_id: str) -> None:
+    for cluster_id in store.list_names(OPEN_PREFIX):
+        if cluster_id != own_cluster_id and not cluster_id.endswith(TEMPORARY_SUFFIX):
+            _logger.warning(
+                "An earlier cluster has not written its final checkpoint at %s, because it has crashed, the "
+                "store has failed, or it is still running. Its last published values may be missing.",
+                store.url,
+            )
+            mark_cluster_saved(store, cluster_id)

@@ -7,12 +7,13 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, Generic, TypeVar
 
+from reorder.files.checkpoints.objects import OBJECT_PREFIX
 from reorder.primitives.block_store import BlockStore
 
 POLL_SECONDS = 0.25
 PROBE_INTERVAL = 2.0
-_PROBE_KEY = "probe"
-"""No object has it."""
+_PROBE_KEY = f"{OBJECT_PREFIX}/probe"
+"""Beside the objects of the writes, whose prefix a store may throttle or block alone. A prune ignores it."""
 
 Result = TypeVar("Result")
 
@@ -66,7 +67,7 @@ class BackgroundWrite(Generic[Result]):
 
 
 class StoreProbe:
-    """Tells a slow write from one whose store does not answer."""
+    """Tells a slow write from one whose store does not answer reads or writes."""
 
     def __init__(self, store: BlockStore, timeout: float) -> None:
         self._store, self._timeout = store, timeout
@@ -86,3 +87,5 @@ class StoreProbe:
     def _send_request(self, is_cancelled: threading.Event) -> None:
         with suppress(OSError):
             self._store.read_object(_PROBE_KEY)
+            self._store.put_object(_PROBE_KEY, [b""], sync=False)
+            self._store.delete_objects([_PROBE_KEY])
