@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from reorder.driver.core.reads import ReadRequest
 from reorder.driver.frontend.faults import FaultHistory
-from reorder.driver.frontend.item_mapping import map_items
 from reorder.driver.frontend.session import Session
 from reorder.errors import ClusterError, CorruptSourceError, DataLostError
 from reorder.files.checkpoints import cluster_records
@@ -28,7 +27,7 @@ from reorder.files.checkpoints.catalog import (
 from reorder.files.checkpoints.cluster_records import ClusterRecord
 from reorder.files.checkpoints.final_writes import report_open_clusters, wait_for_final_writes
 from reorder.files.checkpoints.objects import check_objects_exist
-from reorder.files.checkpoints.restoring import add_refill_sources, add_store_credentials
+from reorder.files.checkpoints.restoring import add_refill_sources, add_store_credentials, is_visible_to_nodes
 from reorder.primitives.block_store import BlockStore
 from reorder.primitives.expressions import Reads, collect_reads
 from reorder.protocol.coordination import ORIGINAL_HISTORY_ID
@@ -84,10 +83,10 @@ def _check_store_is_shared(session: Session, store: BlockStore) -> None:
     """A host without the mount would create the directory on its own disk, and localhost differs by host."""
     store.put_object(key := f"probe-{secrets.token_hex(8)}", [b""])
     try:
-        (contents,) = map_items(session, "checkpoint", store.read_object, [key])
+        is_shared = is_visible_to_nodes(session, store, key)
     finally:
         store.delete_objects([key])
-    if contents is None:
+    if not is_shared:
         raise UnsharedStoreError(f"checkpoint={store.url!r} is another store on this host than on the nodes")
 
 

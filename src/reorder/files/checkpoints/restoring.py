@@ -17,8 +17,12 @@ from dataclasses import dataclass
 from functools import partial
 from weakref import WeakKeyDictionary
 
+import numpy as np
+from numpy.typing import NDArray
+
 from reorder.array.core.array import Array
 from reorder.array.core.lowering import create_array
+from reorder.array.core.reading import gather_expression
 from reorder.driver.channel import Channel
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.frontend.session import Session
@@ -36,7 +40,9 @@ from reorder.files.checkpoints.catalog import (
 from reorder.primitives.block_store import BlockStore
 from reorder.primitives.expressions import Expression, Source, get_versions, iterate_leaves
 from reorder.primitives.remote import RemotePayload
+from reorder.primitives.tiling import make_single_tile
 from reorder.protocol.grid import Grid
+from reorder.protocol.version import encode_dtype
 
 
 @dataclass
@@ -153,6 +159,22 @@ def _make_source(store: BlockStore, entry: ArrayEntry) -> Source:
 def open_array(session: Session, store: BlockStore, entry: ArrayEntry, tiles: Grid) -> Array:
     with session.begin_launch("restore") as launch:
         return create_array(launch, _make_source(store, entry), tiles)
+
+
+@dataclass(frozen=True)
+class _ExistenceSource:
+    """A source of one element. Unlike a function, it takes no state of this process to the nodes."""
+
+    store: BlockStore
+    key: str
+
+    def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[np.bool_]:
+        return np.array([self.store.read_object(self.key) is not None])[slices]
+
+
+def is_visible_to_nodes(session: Session, store: BlockStore, key: str) -> bool:
+    source = Source((1,), encode_dtype(np.dtype(bool)), store.pack_payload(_ExistenceSource(store, key)))
+    return bool(gather_expression(session, source, make_single_tile(source.shape))[0])
 
 
 def add_store_credentials(store: BlockStore, values: Iterable[Value]) -> None:
