@@ -178,3 +178,21 @@ def test_cluster_with_less_capacity_than_the_variables_resumes_them(tmp_path):
     with ro.LocalCluster(2, "128MiB", **options) as cluster, ro.connect(cluster) as client:
         np.testing.assert_array_equal(client.get_published("state"), np.arange(5))
         xr.testing.assert_identical(client.get_published("result"), result)
+
+
+@pytest.mark.long
+def test_reader_takes_the_variables_that_a_restart_has_lost_from_the_checkpoint(tmp_path):
+    options = {"nodes": 1, "data_directory": tmp_path / "data"}
+    with start_cluster(tmp_path / "store", **options) as cluster, ro.connect(cluster) as client:
+        client.publish("dataset", make_dataset().assign(chunked=("step", ro.asarray(VALUES.ravel())[::-1])))
+        client.publish("changed", ro.asarray(VALUES))
+        client._checkpointer.write_changes()
+        client.publish("changed", ro.asarray(VALUES + 1))
+        cluster.restart()
+        with ro.connect(cluster, read_only=True, data_loss_timeout=0.1) as reading_client:
+            dataset = reading_client.get_published("dataset")
+            np.testing.assert_array_equal(dataset.chunked[5:], VALUES.ravel()[::-1][5:])
+            xr.testing.assert_identical(dataset.drop_vars("chunked").load(), make_dataset())
+            with pytest.raises(ro.DataLostError):
+                reading_client.get_published("changed").compute()
+        client.unpublish("changed")

@@ -1,5 +1,6 @@
 """The values of one published name as of one commit, and their evaluation in this process."""
 
+import importlib
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -9,9 +10,10 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from reorder.driver.core.descriptions import DescriptionTable
+from reorder.driver.core.partial_stages import replace_versions
 from reorder.driver.frontend.publication import extract_names, select_values
 from reorder.driver.launch import PART_SEPARATOR, PUBLISHED_PREFIX, Value
-from reorder.errors import ClusterError, DiscardedArrayError
+from reorder.errors import ClusterError, DataLostError, DiscardedArrayError
 from reorder.files.scratch_location import select_scratch_store
 from reorder.primitives.execution import PartReader
 from reorder.primitives.expressions import (
@@ -23,6 +25,7 @@ from reorder.primitives.expressions import (
     Source,
     evaluate_region,
     get_nbytes,
+    get_versions,
     has_source,
     is_formula,
     is_rechunk,
@@ -34,6 +37,7 @@ from reorder.primitives.scratch_arrays import ScratchArray
 from reorder.protocol.cluster import Binding, View, get_software_versions
 from reorder.protocol.coordination import CatalogExcerpt, CatalogRequest
 from reorder.protocol.grid import get_region_slices
+from reorder.protocol.version import Version
 from reorder.read_only.downloads import Downloader
 from reorder.read_only.pieces import Piece, is_oversized, plan_batches
 from reorder.read_only.point_order import load_unsorted_points
@@ -132,11 +136,28 @@ class PublishedValues:
             names = fetch_names(downloader)
             raise KeyError(f"no array is published as name={name!r}; published names: {names}")
         values, self.is_object = select_values(table, name)
-        self._position = excerpt.position
+        self._position, self._history_id, self._table = excerpt.position, excerpt.history_id, table
         self.expressions = [_remove_rechunks(value.expression) for value in values]
 
     def read_expression(self, expression: Expression) -> NDArray[Any]:
         """Return a selection of one of expressions as a new array."""
+        try:
+            return self._evaluate_expression(expression)
+        except DataLostError:
+            if not (sources := self._find_version_sources()).keys() >= set(get_versions(expression)):
+                raise
+        return self._evaluate_expression(replace_versions(expression, sources.get))
+
+    def _find_version_sources(self) -> dict[Version, Expression]:
+        sources: dict[Version, Expression] = {}
+        if (connection := self._downloader.connection).checkpoint is not None:
+            # Imported here because nodes and executors import this module, and do not need xarray.
+            module = importlib.import_module("reorder.xarray.checkpoint_fallback")
+            with suppress(OSError):  # The loss is the error to report.
+                sources = module.find_version_sources(connection, self._history_id, self._table)
+        return sources
+
+    def _evaluate_expression(self, expression: Expression) -> NDArray[Any]:
         if any(map(_needs_executor, iterate_nodes(expression))):
             raise TypeError(
                 f"name={self.name!r} is not stored, and a read-only client cannot launch its computation; "

@@ -135,7 +135,14 @@ def register_refill_sources(
     session: Session, series: CheckpointSeries, manifest: Manifest, names: CommittedNames
 ) -> None:
     """Let the driver refill the lost blocks of the names that manifest, which the record names, has."""
-    record, arrays = series.record, dict[str, object]()
+    add_refill_sources(
+        session.channel, series.store, manifest, find_saved_arrays(series.record, manifest, names)
+    )
+
+
+def find_saved_arrays(record: ClusterRecord, manifest: Manifest, names: CommittedNames) -> dict[str, object]:
+    """Return the arrays of the names that manifest has unchanged, by their keys in it."""
+    arrays = dict[str, object]()
     for name, digest in names.digests.items():
         is_saved = record.number == manifest.number and record.digests.get(name) == digest
         if is_saved and name in manifest.values and any(item.versions for item in names.list_values([name])):
@@ -144,7 +151,7 @@ def register_refill_sources(
                 own_keys = iterate_refillable_keys(encoder.encode_value(names.view_value(name), name))
                 pairs = list(zip(iterate_refillable_keys(manifest.values[name]), own_keys, strict=True))
                 arrays.update((key, encoder.arrays[own_key]) for key, own_key in pairs)
-    add_refill_sources(session.channel, series.store, manifest, arrays)
+    return arrays
 
 
 def resume_lost_name(session: Session, series: CheckpointSeries, name: str) -> None:

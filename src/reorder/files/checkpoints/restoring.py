@@ -191,13 +191,19 @@ def add_refill_sources(
     channel: Channel, store: BlockStore, manifest: Manifest, arrays: Mapping[str, object]
 ) -> None:
     """Let the driver restore lost blocks of arrays, which have the values of manifest, from store."""
+    channel.add_refill_sources(store.url, list_saved_copies(store, manifest, arrays))
+
+
+def list_saved_copies(
+    store: BlockStore, manifest: Manifest, arrays: Mapping[str, object]
+) -> list[tuple[Expression, Expression]]:
+    """Return the expression of each of arrays that has stored blocks, with its source in manifest."""
     expressions = {key: array.get_expression() for key, array in arrays.items() if isinstance(array, Array)}
-    copies: list[tuple[Expression, Expression]] = [
+    return [
         (expression, _make_source(store, manifest.arrays[key]))
         for key, expression in expressions.items()
         if get_versions(expression)
     ]
-    channel.add_refill_sources(store.url, copies)
 
 
 def is_checkpoint_source(source: Source) -> bool:
