@@ -9,8 +9,8 @@
 - **Failed attempt:** At first any result of a lost shape held the whole snapshot back. A test of that fix lost `state = f(state)` in a power cut, because an unrelated `opened - 273.15` had stopped the
   background commits from advancing it. The audit's histories raised in ordinary syncs, also when the old array had been too large to store itself, and a node that was absent for a moment pinned a snapshot in which nothing was volatile.
 - **A second failed attempt:** Advancing the snapshot without such a result, and keeping only the old arrays of its shape, passed those tests. The simulator rejected it: the snapshot was no longer one whole commit.
-- **A third failed attempt:** A new array of the lost shape ruled out an opened variable as the replacement, so that variable was not stored. Without that rule, many opened variables of one shape can fill the disks; one budget for all is untried.
-- **Open:** If the file is removed before the sync, the old value is gone too. Holding the snapshot until the result has been read is the first failed attempt. Storing the result before any commit would close it, but only the program's thread can launch.
+- **A third failed attempt:** A new array of the lost shape ruled out an opened variable as the replacement, so that variable was not stored. Without that rule, many opened variables of one shape could fill the disks, so they now share one budget.
+- **Later:** If the file was removed before the sync, the old value was [gone too](replacement-without-file.md).
 - **Remains:** The driver sees no names. If a name is rebound to a value of files alone that has another shape and takes over a third of the free capacity, or to a selection of an opened variable, that counts as a drop.
 - **Cost:** A sync after the replacement of a durable array can store small results of files that it left as descriptions before.
 - **Tests:** `test_value_of_files_alone_that_replaces_a_durable_array_is_stored` and the two tests after it, in `tests/audit/test_audit_durability.py`.

@@ -67,11 +67,4 @@ Two nodes, 21 names, three alternating runs at a load average of 30 on 32 cores.
 
 A cluster without `checkpoint`, such as that of the main job, runs none of this code.
 
-## What remains
-
-These were found by reading, and have expected failures in `tests/known_issues/test_checkpoint_stores.py`. There was no time for an attempt.
-
-- Whether another cluster has written *since* a `publish` still compares the clocks of two hosts.
-- The probe of a store is a read. A store that answers reads and blocks writes for ever makes `close()` wait until Ctrl-C.
-- `reorder down` detects a directory that only its host lacks, but not an object store with another endpoint there.
-- If the owner is killed and the store refuses every write, nobody is told.
+Four gaps that this design had left, with clocks and with stores that fail in part, have [their own entry](../bugs/checkpoint-stores-that-fail-in-part.md).
