@@ -9,7 +9,9 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.lowering import MAX_LITERAL_BYTES
+from reorder.array.core.materialization import MaterializationPolicy
 from reorder.driver.frontend.publication import extract_names
+from reorder.driver.frontend.replacement_storage import store_array
 from reorder.driver.frontend.session import Session, get_session
 from reorder.files.checkpoints.arrays import ArrayEntry, CheckpointSource
 from reorder.files.checkpoints.catalog import CheckpointRecord, Manifest, describe_checkpoint
@@ -18,6 +20,7 @@ from reorder.files.checkpoints.writing import write_arrays
 from reorder.files.object_store.block_store import open_block_store
 from reorder.files.zarr_transaction import check_writable
 from reorder.primitives.block_store import BlockStore
+from reorder.primitives.expressions import get_nbytes, get_versions, is_derived
 from reorder.protocol.grid import Grid, get_region_slices, make_full_region
 from reorder.xarray.checkpoint_values import ValueEncoder, decode_value, refer_to_variables
 from reorder.xarray.publishing import get_published, publish_references
@@ -50,9 +53,30 @@ def write_checkpoint(
     for key, array in encoder.arrays.items():
         if isinstance(array, Array) and array.session is not session:
             raise ValueError(f"{key!r} belongs to another client")
+    for array in encoder.arrays.values():
+        if isinstance(array, Array):
+            _store_mixed_expression(array)
     checkpoint = describe_checkpoint(write_arrays(session, store, documents, encoder.arrays, is_incremental))
     record_latest_checkpoint(session, store, checkpoint)
     return checkpoint
+
+
+def _store_mixed_expression(array: Array) -> None:
+    """Store an array such as `restored + stored`, because a checkpoint cannot refill its operands.
+
+    It takes no more space than the stored operands that it then stops keeping alive.
+    """
+    session, register = array.session, array.register
+    with session.get_lock():
+        expression = register.get_value().expression
+        if (
+            is_derived(expression)
+            and array.nbytes
+            == get_nbytes(expression)
+            <= sum(item.nbytes for item in set(get_versions(expression)))
+            and MaterializationPolicy(session).can_keep(expression)
+        ):
+            store_array(session, register, "checkpoint")
 
 
 def record_latest_checkpoint(session: Session, store: BlockStore, checkpoint: CheckpointRecord) -> None:

@@ -14,8 +14,8 @@ from reorder.errors import ClusterMemoryError, CorruptSourceError, SourceChanged
 from reorder.primitives.expressions import get_nbytes
 
 
-def store_array(session: FrontEnd, register: Register) -> None:
-    with session.begin_launch("sync", wait=True) as launch:
+def store_array(session: FrontEnd, register: Register, operation: str = "sync") -> None:
+    with session.begin_launch(operation, wait=True) as launch:
         value = register.get_value()
         launch.assign(register, launch.evaluate(value.expression, value.tiles))
 
