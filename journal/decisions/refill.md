@@ -27,11 +27,10 @@
 
 ## Limits
 
-- Nothing else runs during a refill, and it reads the lost blocks of all live arrays, whether or not the program uses them.
+- Nothing else runs during a refill. One that the program has not needed [yields after 2 s](../bugs/refill-was-all-or-nothing.md), and a requested one reads all arrays of the same stores.
   Ctrl-C and `cancel()` end it. A node also fails a read of one block after 300 s, and the driver then skips that store for all arrays, so a batch job
   gets `DataLostError` or the next source. A timeout in the driver was rejected, because it cannot tell a hung read from a long repair that the tasks wait for.
 - The blocks must fit beside the reserve that a repair leaves. Without it, a refill that did not fit left no space for any task. With two of four nodes left, an array of 59% of the earlier capacity was refilled, and one of 77% was not (both before the reserve).
-- One damaged object ends the refill of its array from that source, also for the lost blocks that had not been read.
 - A checkpoint of a part of an array refills nothing, and no hold keeps a checkpoint for a refill.
 
 ## Checks

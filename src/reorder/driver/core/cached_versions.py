@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from reorder.driver.core.block_sizes import count_member_bytes
 from reorder.driver.core.cache_repair import CacheRepair
 from reorder.driver.core.cache_repair_plan import RepairPlanner, UnrepairableCacheError
+from reorder.driver.core.dispatch import Dispatcher
 from reorder.driver.core.limits import USABLE_STORAGE_FRACTION, Limits
 from reorder.driver.core.versions import VersionTable
 from reorder.driver.core.window import Window
@@ -217,6 +218,12 @@ class CachedVersions:
         for result in unused or list(self._results):
             self._free_result(result)
         window.dispatcher.send_frees(self._versions.take_freed())
+
+    def evict_all_results(self, dispatcher: Dispatcher) -> None:
+        """A refill lacks space. No entry may be dispatched."""
+        self._statistics["cache_evictions"] += sum(result.is_on_nodes for result in self._results)
+        self.free_results()
+        dispatcher.send_frees(self._versions.take_freed())
 
     def release_owner(self, version: Version) -> None:
         """version is dead, and so is every expression that contains it."""

@@ -95,7 +95,7 @@ class DriverCore:
         self.observations = ObservationTracker(trusts_replay=settings.commit_interval > 0)
         self.recovery = RecoveryPolicy(settings)
         self.kernels = KernelHistory()
-        self.refiller = Refiller(self.statistics)
+        self.refiller = Refiller(self.cached_versions, self.statistics)
         self.view: View | None = None
         self.is_attached = False
         self.retired_load = Load()
@@ -235,6 +235,7 @@ class DriverCore:
         is_consecutive = self.view is not None and view.epoch == self.view.epoch + 1
         has_same_members = self.view is not None and set(self.view.members) == set(view.members)
         is_planned = is_growth or (self.view is not None and is_drain_step(self.view, view))
+        is_planned |= has_same_members and self.refiller.needs_epoch
         is_failure = not is_planned and (is_consecutive or not has_same_members)
         self.view = view
         self.on_event(view)
@@ -321,6 +322,7 @@ class DriverCore:
             is_data_lost=is_input_lost or reader.lost_block is not None,
             has_only_predictions=window.is_empty and window.prediction_count > 0,
         )
+        self.refiller.handle_tick(now, self._has_work())
         window.expire_chain(now)
         self._replay.copy_finished_passes(self.limits, now)
         if recovery.have_predictions_expired:
@@ -392,11 +394,11 @@ class DriverCore:
         """Return whether the pipeline has to wait for a refill, or for the epoch that begins with one."""
         dispatcher = self.window.dispatcher
         if (lost_block := self._reader.lost_block) is not None:
-            self.refiller.handle_loss(lost_block[0])
+            self.refiller.handle_loss(*lost_block)
         for fault in (dispatcher.tree.launches.fault, dispatcher.tree.replicas.fault):
             is_loss = fault is not None and fault.kind == FaultKind.DATA_LOST
             if fault and is_loss and (match := LOST_KEY_PATTERN.search(fault.detail.decode())):
-                self.refiller.handle_loss(int(match[2]))
+                self.refiller.handle_loss(int(match[2]), int(match[1]))
         if self.refiller.needs_epoch:
             self.link.report_suspect(dispatcher.view.epoch, None)
         return self.refiller.advance(dispatcher)
