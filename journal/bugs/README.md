@@ -43,6 +43,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Two chained functions restarted executors without end](chain-restarts-executors.md)
 - [A published DataArray with a distributed coordinate was in no automatic checkpoint](checkpoint-of-a-distributed-coordinate.md)
 - [The loss of one array replaced intact names by their checkpoint](checkpoint-replaced-intact-names.md)
+- [Unequal clocks, and stores that differ by host or fail in part, lost published values](checkpoint-stores-that-fail-in-part.md)
 - [The latest checkpoint was superseded by older values, or pruned](checkpoint-superseded-or-pruned.md)
 - [A replaced file could lose its NFSv4 access control list](chmod-rewrites-nfs4-acl.md)
 - [chunk() aliased variables of Python objects](chunk-of-python-objects.md)
@@ -357,10 +358,12 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A read-only client refused a few points, and reported a loss too early](read-only-points-and-timeouts.md)
 - [A result could not be read on a nearly full cluster](read-tile-exceeds-storage.md)
 - [A package that a file's reader imported had the wrong environment variables](reader-imports-without-variables.md)
+- [A read-only client could not read a checkpointed name after a restart](reader-of-lost-checkpointed-name.md)
 - [Readers of overwritten files were refused or lost](readers-of-overwritten-files.md)
 - [Recovering a plan overwrote another tool's write](recovered-plan-overwrites.md)
 - [After a redirect changed its target, an array had the values of the other store](redirect-to-another-store.md)
 - [A reduction is refused while live arrays exceed a lowered capacity (open)](reduction-above-lowered-capacity.md)
+- [A refill gave up too early, ran without need, and delayed unrelated work](refill-was-all-or-nothing.md)
 - [A refused mask file looks absent (open)](refused-mask-looks-absent.md)
 - [A refused node had already renamed its segments](refused-node-renames-segments.md)
 - [A refused range made an intact chunk unreadable](refused-ranges.md)
@@ -393,6 +396,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A replacement discarded the append of another program](replacement-discards-other-write.md)
 - [Replacing the wrong coordinator ended the quorum](replacement-ends-quorum.md)
 - [close() freed the array that had replaced a saved one](replacement-of-saved-array.md)
+- [A commit freed a durable array before its replacement had been read](replacement-without-file.md)
 - [A replay freed a cached rechunk while the launch that fills it ran](replay-frees-cache-in-use.md)
 - [`rerun_task` gave a generated lambda the last value of a global](rerun-of-generated-lambda.md)
 - [`rerun_task()` read cached blocks that its launch had freed](rerun-reads-freed-cache.md)
