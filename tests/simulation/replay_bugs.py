@@ -55,7 +55,7 @@ def skip_digest_check_of_restored_block():
 
 
 def keep_block_whose_unretired_input_runs_again():
-    return patch.object(resumption, "_has_user_code", lambda stage: False)
+    return patch.object(resumption, "has_user_code", lambda stage: False)
 
 
 @contextmanager
