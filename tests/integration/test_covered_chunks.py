@@ -70,7 +70,6 @@ def test_covered_file_is_not_read(tmp_path, name):
     check_analyses(actual, expected)
 
 
-@pytest.mark.xfail(strict=True, raises=ro.CorruptSourceError, reason="the Overlay is a step")
 @pytest.mark.parametrize("has_update", [False, True])
 def test_graph_does_not_read_covered_chunk(tas, has_update, monkeypatch):
     monkeypatch.setattr(MaterializationPolicy, "can_keep", lambda *_: False)

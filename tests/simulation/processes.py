@@ -12,6 +12,7 @@ from reorder.node.machine import NodeMachine
 from reorder.node.scheduling.actions import ExecutorExited, SchedulingMessage, TaskFinished
 from reorder.node.server import BUSY_TICK_INTERVAL, IDLE_TICK_INTERVAL
 from reorder.primitives.execution import KEYS_REQUESTED, STOP_REQUESTED
+from reorder.primitives.planning import derive_stage
 from reorder.primitives.stage import Stage, make_decoder
 from reorder.protocol.bulk import Upload
 from reorder.protocol.cluster import get_software_versions
@@ -28,6 +29,11 @@ from tests.simulation.node_adapter import has_open_backup
 DRIVER_TICK_INTERVAL = 0.1
 
 _decode_stage = make_decoder(Stage)
+
+
+def decode_task_stage(request):
+    stage = _decode_stage(request.stage)
+    return stage if request.tile_ranges is None else derive_stage(stage, request.tile_ranges)[0]
 
 
 class DriverKilled(BaseException):
@@ -209,9 +215,7 @@ class SimulatedNode(_Shell):
     def get_current_tile(self, slot):
         execution = self.executions[slot]
         if execution.tile < 0:
-            execution.tile = _decode_stage(execution.request.stage).loop.get_first_tile(
-                execution.request.block
-            )
+            execution.tile = decode_task_stage(execution.request).loop.get_first_tile(execution.request.block)
         return execution.tile
 
     def get_cpu_seconds(self, slot):

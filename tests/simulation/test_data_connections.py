@@ -32,7 +32,8 @@ def kill_executors(cluster, remaining_count=200):
     """Kill each task once. A dead executor leaves arbitrary bytes in its outputs."""
     for node in cluster.nodes.values():
         for slot, execution in list(node.executions.items()):
-            if (key := (execution.request.stage, execution.request.block)) not in cluster.killed_tasks:
+            request = execution.request
+            if (key := (request.stage, request.tile_ranges, request.block)) not in cluster.killed_tasks:
                 cluster.killed_tasks.add(key)
                 node.kill_task(slot)
     if remaining_count:

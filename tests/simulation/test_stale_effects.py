@@ -10,13 +10,12 @@ import pytest
 import reorder as ro
 from reorder.coordinator import handover
 from reorder.driver.settings import Settings
-from reorder.primitives.stage import Stage, make_decoder
 from tests.simulation import front_end_adapter, kernels
 from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.processes import decode_task_stage
 from tests.support import mark_long_seeds
 
 TILE_COUNT = 12
-decode_stage = make_decoder(Stage)
 
 
 class EffectRun:
@@ -30,7 +29,7 @@ class EffectRun:
         epochs = {}
         for request in self.get_running_effects():
             # The block of a subtask is an index into a grid of its own.
-            for tile in range(*decode_stage(request.stage).loop.get_tile_ranges(request.block)[0]):
+            for tile in range(*decode_task_stage(request).loop.get_tile_ranges(request.block)[0]):
                 assert epochs.setdefault(tile, request.epoch) == request.epoch
 
     @contextmanager

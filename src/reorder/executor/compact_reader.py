@@ -6,7 +6,7 @@ from typing import Any
 from numpy.typing import NDArray
 
 from reorder.primitives.execution import PartReader
-from reorder.primitives.expressions import Blockwise, Elementwise, Graph, Scan, iterate_nodes
+from reorder.primitives.expressions import Blockwise, Elementwise, Graph, Scan, get_node_types
 from reorder.primitives.stage import Stage, group_reads
 from reorder.protocol.grid import Region, get_region_shape, get_relative_slices, split_region
 from reorder.protocol.version import BlockKey, Version
@@ -60,8 +60,8 @@ class ExpressionReader(CompactReader):
 
     @cached_property
     def _has_computed_operand(self) -> bool:
-        nodes = (node for operand in self._stage.operands for node in iterate_nodes(operand.expression))
-        return any(type(node) in (Elementwise, Blockwise, Scan, Graph) for node in nodes)
+        computed_types = {Elementwise, Blockwise, Scan, Graph}
+        return any(computed_types & get_node_types(item.expression) for item in self._stage.operands)
 
     def __call__(self, version: Version, region: Region) -> NDArray[Any]:
         values = PartReader.__call__(self, version, region)

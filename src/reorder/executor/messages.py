@@ -53,6 +53,7 @@ class InputPart(Struct, array_like=True, gc=False):
 class TaskRequest(Struct, array_like=True, gc=False):
     epoch: Epoch
     stage: bytes
+    """Empty if it is that of the previous request."""
     environment: Environment
     block: int
     inputs: list[InputPart]
@@ -76,6 +77,8 @@ class TaskRequest(Struct, array_like=True, gc=False):
     """Run in an executor that is not confined, like a task with side_effects, but without a lease."""
     import_settings: bytes = b""
     """The encoded Environment of a function inside the task, with whose variables and setups it starts."""
+    tile_ranges: Region | None = None
+    """Of a subtask. Its block is an index into the stage that derive_stage returns for them."""
 
 
 class TaskStatus(IntEnum):

@@ -71,6 +71,7 @@ from reorder.primitives.network_access import NetworkRequired, network_access
 from reorder.primitives.payload import PayloadExpiry
 from reorder.primitives.phase_timers import copy_timer, enable_phase_timers, import_timer, read_timer
 from reorder.primitives.pins import pin_registry
+from reorder.primitives.planning import derive_stage
 from reorder.primitives.private_tiles import copy_on_write
 from reorder.primitives.recomputation import UNREPEATABLE_ADVICE, RestartRequired, call_runner, make_refusal
 from reorder.primitives.sibling_stages import output_separator
@@ -120,6 +121,21 @@ class TaskRunner:
         self._pid = os.getpid()
         self._payloads: dict[bytes, bytes] = {}
         self._decode_stage = make_decoder(Stage, self._payloads)
+        self._stage_bytes = b""
+        self._stage: Stage | None = None
+        self._remote_stores: dict[str, bytes] = {}
+        """These three are of the latest task. Its stage is decoded once, however many tasks follow."""
+
+    def _load_stage(self, request: TaskRequest) -> Stage:
+        if self._stage is None or request.stage != self._stage_bytes:
+            self._stage = None  # It may be large.
+            self._stage, self._stage_bytes = self._decode_stage(request.stage), request.stage
+            # Searching the bytes first spares an ordinary stage the traversal of its expressions.
+            may_be_remote = request.payloads or REMOTE_MARKER in request.stage
+            self._remote_stores = find_remote_stores(self._stage) if may_be_remote else {}
+        if request.tile_ranges is None:
+            return self._stage
+        return derive_stage(self._stage, request.tile_ranges)[0]
 
     def run_task(self, request: TaskRequest) -> TaskResult:
         if request.payloads:
@@ -129,7 +145,7 @@ class TaskRunner:
         if self._monitor is not None:
             self._monitor.import_settings = _get_first_environment(request).settings
         try:
-            result = self._run_stage(request, self._decode_stage(request.stage))
+            result = self._run_stage(request, self._load_stage(request))
             # A lease ends with its epoch, so the result stands only if every owner is still in that epoch.
             self._mapper.check_epoch(request.epoch)
         except CorruptSegmentError as error:
@@ -150,7 +166,7 @@ class TaskRunner:
             request, stage, manifest
         ):
             return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
-        if (monitor.is_confined or manifest is not None) and not self._prepare_scratch_reader(request, stage):
+        if (monitor.is_confined or manifest is not None) and not self._prepare_scratch_reader():
             return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
         if request.squashed_sequence is not None:  # The squash precedes the functions that this task runs.
             request = replace(request, squashed_sequence=None)
@@ -179,10 +195,9 @@ class TaskRunner:
             )
         return result
 
-    def _prepare_scratch_reader(self, request: TaskRequest, stage: Stage) -> bool:
-        """Return False if stage needs a reader that only a new executor can start."""
-        # Searching the bytes first spares an ordinary task the traversal of its expressions.
-        stores = find_remote_stores(stage) if request.payloads or REMOTE_MARKER in request.stage else {}
+    def _prepare_scratch_reader(self) -> bool:
+        """Return False if the stage needs a reader that only a new executor can start."""
+        stores = self._remote_stores
         if stores.keys() <= self._relayed_store_keys:
             return True
 
@@ -378,6 +393,7 @@ def run_executor(config: ExecutorConfig) -> None:
     open_file_cache.is_enabled = True
     enable_phase_timers()
     payload_expiry = PayloadExpiry(time.perf_counter())
+    stage_bytes = b""
     for frame in receive_frames(connection, heap):
         if not frame:
             mapper.forget_peers()
@@ -385,7 +401,9 @@ def run_executor(config: ExecutorConfig) -> None:
             heap.release_free_memory()
         else:
             start = time.perf_counter()
-            heap.begin_task((request := decode_request(frame)).stage)
+            request = decode_request(frame)
+            stage_bytes = request.stage = request.stage or stage_bytes
+            heap.begin_task(stage_bytes)
             send_result_frame(connection, _record_seconds(runner.run_task(request), start))
             del request
             heap.finish_task(time.perf_counter() - start)

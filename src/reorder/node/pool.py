@@ -85,6 +85,7 @@ class _Executor:
         self.stopped_count = 0
         self.is_killed = False
         self.digests: set[bytes] = set()
+        self.stage_bytes = b""
         self.squashed_sequence: int | None = None
         self.has_free_heap = False
         """It has run a task since the last TRIM_HEAP_FRAME."""
@@ -195,6 +196,10 @@ class ExecutorPool:
             }
             executor.digests = set(payloads)
             request = replace(request, payloads=payloads)
+        if request.stage == executor.stage_bytes:
+            request = replace(request, stage=b"")
+        else:
+            executor.stage_bytes = request.stage
         if executor.squashed_sequence is not None:
             request = replace(request, squashed_sequence=executor.squashed_sequence)
             executor.squashed_sequence = None

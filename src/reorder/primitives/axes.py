@@ -4,7 +4,8 @@ from functools import lru_cache
 
 from msgspec import Struct
 
-from reorder.protocol.grid import Chunks, Grid, Region, get_bounds
+from reorder.protocol.grid import Chunks, Grid, Region, get_bounds, has_long_axis
+from reorder.protocol.grid_caches import MAX_HASHED_RUNS, cache_short_grids
 
 
 class AxisMap(Struct, frozen=True, array_like=True, gc=False):
@@ -27,7 +28,15 @@ def make_identity_axes(ndim: int) -> tuple[AxisMap, ...]:
     return tuple(AxisMap(axis) for axis in range(ndim))
 
 
-@lru_cache(maxsize=16384)
+def has_long_chunks(tiles: Grid, tile_ranges: Region, axes: Axes, shape: tuple[int, ...]) -> bool:
+    """Return whether these arguments of map_tile_ranges are too slow to hash."""
+    for axis_map in axes:
+        if axis_map is not None and axis_map.chunks and len(axis_map.chunks) > MAX_HASHED_RUNS:
+            return True
+    return has_long_axis(tiles)
+
+
+@cache_short_grids(16384, has_long_chunks)
 def map_tile_ranges(tiles: Grid, tile_ranges: Region, axes: Axes, shape: tuple[int, ...]) -> Region:
     """Return the region of an array of shape that corresponds to a box of the loop's tiles."""
     ranges = []

@@ -14,15 +14,36 @@ import numpy as np
 from msgspec import msgpack
 from xxhash import xxh3_128
 
-from reorder.primitives.expressions import Expression, Overlay, Reader, Source, Stored
+from reorder.primitives.expressions import (
+    Concatenate,
+    Expression,
+    Overlay,
+    Reader,
+    Reshape,
+    Source,
+    Stored,
+    Strided,
+    Take,
+    get_node_types,
+    get_read_grid,
+)
 from reorder.primitives.network_access import NetworkRequired
 from reorder.primitives.payload import REFERENCE_PREFIX, Payload
 from reorder.primitives.stage import Environment, Operand, Stage
-from reorder.protocol.grid import Region, get_region_shape, get_relative_slices, is_empty_region, split_region
+from reorder.protocol.grid import (
+    Region,
+    find_chunk_range,
+    get_bounds,
+    get_region_shape,
+    get_relative_slices,
+    is_empty_region,
+    split_region,
+)
 
 KEY_BYTES = 16
 MAX_KEYED_TILES = 1 << 16
 """A block with more tiles has one key for all of them."""
+_SELECTION_TYPES = frozenset((Source, Strided, Reshape, Take, Concatenate))
 
 
 @runtime_checkable
@@ -100,6 +121,8 @@ class _RegionHasher:
                     np.ascontiguousarray(self._reader(version, part)).reshape(-1).view(np.uint8).data
                 )
             return hasher.digest()
+        if (cells := _expand_to_chunks(expression, region)) != region:
+            return _compute_digest((self.hash_region(expression, cells), region))
         if type(expression) is Source and (identity := _identify_source(expression, region)):
             return _compute_digest((identity, expression.shape, expression.dtype_code, region))
         children = expression.get_child_regions(region)
@@ -113,6 +136,23 @@ class _RegionHasher:
             children: Any = tuple((child.shape, str(child.dtype)) for child in expression.get_children())
             self._parameter_digests[id(expression)] = _compute_digest(expression.replace_children(children))
         return self._parameter_digests[id(expression)]
+
+
+def _expand_to_chunks(expression: Expression, region: Region) -> Region:
+    """If expression only selects from files, return its cells that region intersects, and otherwise region.
+
+    The tiles of a rechunk then share one identification of each chunk.
+    """
+    if (
+        type(expression) not in (Source, Take, Concatenate)
+        or not get_node_types(expression) <= _SELECTION_TYPES
+    ):
+        return region
+    ranges = []
+    for bounds, span in zip(map(get_bounds, get_read_grid(expression)), region, strict=True):
+        first, last = find_chunk_range(bounds, *span)
+        ranges.append((bounds[first], bounds[last]))
+    return tuple(ranges)
 
 
 def _identify_source(expression: Source, region: Region) -> bytes | None:

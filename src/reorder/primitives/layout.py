@@ -35,6 +35,7 @@ from reorder.protocol.grid import (
     make_full_region,
     select_chunks,
 )
+from reorder.protocol.grid_caches import cache_by_grid
 from reorder.protocol.version import Placement, Version
 
 MAX_MERGED_BLOCKS = 64
@@ -139,7 +140,7 @@ def _resize_whole_axis(blocks: Grid, axis: int, length: int) -> Grid | None:
     )
 
 
-@lru_cache(maxsize=1024)
+@cache_by_grid(maxsize=1024)
 def _map_strided_blocks(
     blocks: Grid, shape: tuple[int, ...], offsets: tuple[int, ...], steps: tuple[tuple[int, ...], ...]
 ) -> Grid | None:
@@ -171,7 +172,7 @@ def _find_sliced_axis(steps: tuple[tuple[int, ...], ...], base_axis: int) -> int
     return column.index(1) if [step for step in column if step] == [1] else -1
 
 
-@lru_cache(maxsize=256)
+@cache_by_grid(maxsize=256)
 def _map_reshaped_blocks(blocks: Grid, shape: tuple[int, ...]) -> Grid | None:
     """In each group of axes, only the first may be split, and only between whole rows of the result."""
     if 0 in shape:

@@ -8,6 +8,7 @@ from math import prod
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from reorder.primitives.expressions import Expression, Source, Stored, has_source, iterate_leaves
 from reorder.primitives.layout import (
@@ -19,18 +20,21 @@ from reorder.primitives.layout import (
     is_small_version,
     is_sparse,
 )
-from reorder.primitives.stage import Axes, Loop, Operand
+from reorder.primitives.stage import Axes, Loop, Operand, Output, Stage
 from reorder.protocol.grid import (
     Chunks,
     Grid,
+    Region,
     encode_chunks,
     get_bounds,
     get_chunk_counts,
     get_grid_shape,
     group_chunks,
     make_regular_chunks,
+    ravel_index,
     select_chunks,
 )
+from reorder.protocol.grid_caches import cache_by_grid
 from reorder.protocol.version import Placement
 
 MAX_MOVED_BLOCKS = 8
@@ -115,7 +119,7 @@ def _rotate_loop(loop: Loop, cluster: ClusterShape, seed: int) -> Loop:
     return Loop(loop.tiles, loop.blocks, Placement(block_count, cluster.shard_count, offset))
 
 
-@lru_cache(maxsize=256)
+@cache_by_grid(maxsize=256)
 def _avoid_overloaded_shards(loop: Loop, cluster: ClusterShape) -> Loop:
     """Move a loop of few blocks to the next offset at which no block is on an overloaded shard, if any."""
     placement, block_count = loop.placement, loop.placement.block_count
@@ -126,7 +130,7 @@ def _avoid_overloaded_shards(loop: Loop, cluster: ClusterShape) -> Loop:
     return loop
 
 
-@lru_cache(maxsize=1024)
+@cache_by_grid(maxsize=1024)
 def _plan_blocks(
     tiles: Grid,
     element_count: int,
@@ -242,7 +246,7 @@ def _inherit_loop(tiles: Grid, version_blocks: Grid, placement: Placement, axes:
     return Loop(tiles, tuple(blocks), placement)
 
 
-@lru_cache(maxsize=1024)
+@cache_by_grid(maxsize=1024)
 def get_output_blocks(loop: Loop, axes: Axes, shape: tuple[int, ...]) -> Grid:
     """Return the block grid, in elements, of an output of loop."""
     block_counts = get_chunk_counts(loop.blocks)
@@ -267,10 +271,29 @@ def get_output_blocks(loop: Loop, axes: Axes, shape: tuple[int, ...]) -> Grid:
     return tuple(grid)
 
 
-@lru_cache(maxsize=1024)
+@cache_by_grid(maxsize=1024)
 def make_per_block_chunks(loop: Loop, loop_axis: int) -> Chunks:
     """Return AxisMap.chunks for an output that has one element per block, such as a partial reduction."""
     runs: list[tuple[int, int]] = []
     for size, count in loop.blocks[loop_axis]:
         runs.extend([(1, count)] if size == 1 else [(1, 1), (0, size - 1)] * count)
     return tuple(runs)
+
+
+def derive_stage(stage: Stage, tile_ranges: Region) -> tuple[Stage, int]:
+    """Return stage with other blocks, and the index of the one that consists of tile_ranges."""
+    blocks = tuple(
+        tuple((size, 1) for size in (start, stop - start, count - stop) if size)
+        for (start, stop), count in zip(tile_ranges, get_chunk_counts(stage.loop.tiles), strict=True)
+    )
+    counts = get_chunk_counts(blocks)
+    loop = Loop(stage.loop.tiles, blocks, Placement(prod(counts), 1, 0))
+    outputs = tuple(
+        Output(
+            replace(item.version, blocks=get_output_blocks(loop, item.axes, item.version.shape)), item.axes
+        )
+        for item in stage.outputs
+    )
+    return replace(stage, loop=loop, outputs=outputs), ravel_index(
+        [start > 0 for start, _ in tile_ranges], counts
+    )

@@ -17,11 +17,12 @@ from reorder.protocol.grid import (
     Chunks,
     Grid,
     Region,
-    get_bounds,
+    find_chunk_indices,
     get_chunk_counts,
     get_region_shape,
     replace_range,
 )
+from reorder.protocol.grid_caches import MAX_HASHED_RUNS, cache_by_grid, cache_short_grids
 
 MAX_INDEX_RUNS = 256
 
@@ -167,13 +168,15 @@ def group_indices(index_bytes: bytes, max_run_count: int = MAX_INDEX_RUNS) -> li
     return (_group_indices if is_cached else _group_indices.__wrapped__)(index_bytes, max_run_count)
 
 
-@lru_cache(maxsize=16)
+@cache_short_grids(16, lambda _, cells: len(cells) > MAX_HASHED_RUNS)
 def group_indices_by_cell(index_bytes: bytes, cells: Chunks) -> list[IndexRun]:
-    """Cover int64 indices with one range per cell."""
+    """Cover int64 indices with one range per cell, or for several cells in which they have no gap."""
     indices = np.frombuffer(index_bytes, np.int64)
     order = np.argsort(indices, kind="stable")
-    cell_indices = np.searchsorted(get_bounds(cells), indices[order], "right")
-    return _make_runs(indices, order, np.flatnonzero(np.diff(cell_indices)))
+    is_bound = np.diff(find_chunk_indices(cells, ordered := indices[order])) > 0
+    is_gap, bounds = np.diff(ordered) > 1, np.flatnonzero(is_bound)
+    is_sparse = np.bincount(is_bound.cumsum()[is_gap & ~is_bound], minlength=len(bounds) + 1) > 0
+    return _make_runs(indices, order, bounds[is_gap[bounds] | is_sparse[:-1] | is_sparse[1:]])
 
 
 def split_sparse_region(region: Region, get_source: Callable[[Region], Region], limit: int) -> list[Region]:
@@ -202,14 +205,11 @@ def split_sparse_region(region: Region, get_source: Callable[[Region], Region], 
 
 
 def find_cell_indices(cells: Grid, points: NDArray[np.int64]) -> Any:
-    positions = [
-        np.searchsorted(get_bounds(chunks), row, "right") - 1
-        for chunks, row in zip(cells, points, strict=True)
-    ]
+    positions = [find_chunk_indices(chunks, row) for chunks, row in zip(cells, points, strict=True)]
     return np.ravel_multi_index(positions, get_chunk_counts(cells))
 
 
-@lru_cache(maxsize=16)
+@cache_by_grid(maxsize=16)
 def group_points(
     point_bytes: bytes, start: int, stop: int, cells: Grid
 ) -> list[tuple[Region, NDArray[np.intp], tuple[NDArray[np.int64], ...]]]:

@@ -32,6 +32,7 @@ from reorder.protocol.grid import (
     replace_range,
     split_region,
 )
+from reorder.protocol.grid_caches import cache_by_grid
 
 MIN_PAGE_BYTES = 8 << 10
 """A row of this size is a page by itself, so that a selection of rows can skip the others."""
@@ -50,7 +51,7 @@ def get_face_width(length: int) -> int:
     return (length >= MIN_FACED_LENGTH) + (length >= MIN_WIDE_FACED_LENGTH)
 
 
-@lru_cache(maxsize=256)
+@cache_by_grid(maxsize=256)
 def get_read_units(ranges: Grid) -> Grid:
     """Return a grid whose cells can be read separately: each row, and the faces of each range."""
     grid: list[Chunks] = [((1, get_grid_shape(ranges)[0]),)]

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from reorder.primitives.expressions import Expression, Graph, Stored, Strided, Take, get_versions
+from reorder.primitives.expressions import Expression, Stored, Strided, Take, may_read_versions
 from reorder.primitives.stage import Stage
 from reorder.protocol.grid import Region, is_empty_region, merge_regions, split_region
 from reorder.protocol.version import BlockKey
@@ -41,7 +41,7 @@ def find_block_reads(stage: Stage, block: int) -> dict[BlockKey, BlockRead]:
                 selected = frozenset(indices[bisect_left(indices, start) : bisect_left(indices, stop)])
                 read = BlockRead(box, axis if selected else None, selected)
                 reads[key] = _merge_reads(reads[key], read) if key in reads else read
-        elif type(node) is not Graph or get_versions(node):
+        elif may_read_versions(node):
             selection = _find_selection(node, region)
             stack += [(child, part, *selection) for child, part in node.get_child_regions(region)]
     return reads

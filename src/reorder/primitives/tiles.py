@@ -1,7 +1,6 @@
 """Enumerates the tiles of a block, and divides the block's arrays among them."""
 
 from collections.abc import Callable, Iterator
-from functools import lru_cache
 from itertools import product
 from typing import Any
 
@@ -9,9 +8,19 @@ import numpy as np
 from numpy.lib.array_utils import byte_bounds
 from numpy.typing import NDArray
 
+from reorder.primitives.axes import has_long_chunks
 from reorder.primitives.regions import slice_array
 from reorder.primitives.stage import Axes, Stage, map_tile_ranges
-from reorder.protocol.grid import Grid, Region, get_bounds, get_chunk_counts, get_region_shape, ravel_index
+from reorder.protocol.grid import (
+    Grid,
+    Region,
+    get_bounds,
+    get_chunk_counts,
+    get_region_shape,
+    has_long_axis,
+    ravel_index,
+)
+from reorder.protocol.grid_caches import cache_short_grids
 
 MAX_MERGED_ROW_BYTES = 1024
 MIN_MERGED_ROW_COUNT = 256
@@ -47,7 +56,7 @@ def _is_per_block(stage: Stage, loop_axis: int, length: int) -> bool:
     return length == get_chunk_counts(stage.loop.blocks)[loop_axis]
 
 
-@lru_cache(maxsize=256)
+@cache_short_grids(256, has_long_chunks)
 def _get_tile_slices(
     tiles: Grid, tile_ranges: Region, axes: Axes, shape: tuple[int, ...]
 ) -> list[list[slice]]:
@@ -67,7 +76,7 @@ def _get_tile_slices(
     return slices
 
 
-@lru_cache(maxsize=64)
+@cache_short_grids(64, has_long_axis)
 def get_tile_indices(tiles: Grid, tile_ranges: Region) -> list[int]:
     indices = [0]
     for count, span in zip(get_chunk_counts(tiles), tile_ranges, strict=True):

@@ -5,6 +5,8 @@ from functools import lru_cache
 from itertools import pairwise
 from math import prod
 
+import numpy as np
+
 from reorder.primitives.regions import pair_reshape_axes
 from reorder.protocol.grid import (
     Chunks,
@@ -15,6 +17,7 @@ from reorder.protocol.grid import (
     get_chunk_counts,
     make_regular_chunks,
 )
+from reorder.protocol.grid_caches import cache_by_grid
 
 
 def make_single_tile(shape: Sequence[int]) -> Grid:
@@ -66,7 +69,7 @@ def fit_tiles(shape: Sequence[int], element_limit: int) -> Grid:
     return fill_auto_axes([None] * len(shape), tuple(shape), None, element_limit)
 
 
-@lru_cache(maxsize=4096)
+@cache_by_grid(maxsize=4096)
 def slice_chunks(chunks: Chunks, start: int, step: int, count: int) -> Chunks:
     """Return the chunks of the count elements at start + i * step."""
     if count <= 1:
@@ -74,8 +77,9 @@ def slice_chunks(chunks: Chunks, start: int, step: int, count: int) -> Chunks:
     if step < 0:
         return slice_chunks(chunks, start + step * (count - 1), -step, count)[::-1]
     if step > 1:
-        counts = [min(count, max(0, -((start - bound) // step))) for bound in get_bounds(chunks)]
-        return merge_runs((high - low, 1) for low, high in pairwise(counts))
+        covered = slice_chunks(chunks, start, 1, step * (count - 1) + 1)
+        sizes = np.diff(-(-np.asarray(get_bounds(covered)) // step))
+        return encode_chunks(sizes[sizes > 0].tolist())
     runs: list[tuple[int, int]] = []
     for size, repeat_count in chunks:
         available = size * repeat_count - start
@@ -90,7 +94,7 @@ def slice_chunks(chunks: Chunks, start: int, step: int, count: int) -> Chunks:
     return merge_runs(runs)
 
 
-@lru_cache(maxsize=256)
+@cache_by_grid(maxsize=256)
 def reshape_tiles(tiles: Grid, source: tuple[int, ...], target: tuple[int, ...]) -> Grid:
     """Return tiles for a reshape that have about as many elements as the source's."""
     if 0 in source:
@@ -105,7 +109,7 @@ def reshape_tiles(tiles: Grid, source: tuple[int, ...], target: tuple[int, ...])
     return tuple(grid)
 
 
-@lru_cache(maxsize=256)
+@cache_by_grid(maxsize=256)
 def subdivide_tiles(tiles: Grid, factor: int) -> Grid:
     """Return about factor times as many tiles, by splitting the leading axes first."""
     grid = []

@@ -9,6 +9,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.protocol.grid_caches import MAX_HASHED_RUNS, LongPartitionCache, cache_short_grids
+
 Chunks = tuple[tuple[int, int], ...]
 """Partition of one axis as (size, repeat_count) runs. A regular partition has at most two runs."""
 
@@ -66,6 +68,12 @@ class _RunBounds(Sequence[int]):
         size = self._sizes[run]
         return self._first_indices[run] + ((index - self._starts[run]) // size if size else 0)
 
+    def find_chunks(self, indices: NDArray[np.int64]) -> NDArray[np.int64]:
+        """Like find_chunk for each of indices, which lie within the axis."""
+        starts, sizes, first_indices = map(np.asarray, (self._starts, self._sizes, self._first_indices))
+        runs = starts.searchsorted(indices, "right") - 1
+        return np.asarray(first_indices[runs] + (indices - starts[runs]) // sizes[runs])
+
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
         return np.cumsum(np.append(0, np.repeat(self._sizes[:-1], np.diff(self._first_indices))), dtype=dtype)
 
@@ -76,12 +84,26 @@ class _RunBounds(Sequence[int]):
         return isinstance(other, Sequence) and tuple(self) == tuple(other)
 
 
-@lru_cache(maxsize=512)
-def get_bounds(chunks: Chunks) -> Sequence[int]:
-    """Return the start of each chunk, followed by the length of the axis."""
+def _compute_bounds(chunks: Chunks) -> Sequence[int]:
     if sum([count for _, count in chunks]) > MAX_EXPLICIT_BOUNDS:
         return _RunBounds(chunks)
     return tuple(accumulate(decode_chunks(chunks), initial=0))
+
+
+_get_short_bounds = lru_cache(maxsize=512)(_compute_bounds)
+_get_long_bounds = LongPartitionCache(_compute_bounds).get_value
+
+
+def get_bounds(chunks: Chunks) -> Sequence[int]:
+    """Return the start of each chunk, followed by the length of the axis."""
+    return _get_long_bounds(chunks) if len(chunks) > MAX_HASHED_RUNS else _get_short_bounds(chunks)
+
+
+def has_long_axis(grid: Grid, _: object = None) -> bool:
+    for chunks in grid:  # noqa: SIM110, because a generator takes three times as long.
+        if len(chunks) > MAX_HASHED_RUNS:
+            return True
+    return False
 
 
 def find_chunk_range(bounds: Sequence[int], start: int, stop: int) -> tuple[int, int]:
@@ -89,6 +111,13 @@ def find_chunk_range(bounds: Sequence[int], start: int, stop: int) -> tuple[int,
     if type(bounds) is _RunBounds:
         return bounds.find_chunk(start), bounds.find_chunk(stop - 1) + 1
     return bisect_right(bounds, start) - 1, bisect_left(bounds, stop)
+
+
+def find_chunk_indices(chunks: Chunks, indices: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Return the chunk of each of indices, in a time that does not follow the number of chunks."""
+    if type(bounds := get_bounds(chunks)) is _RunBounds:
+        return bounds.find_chunks(indices)
+    return np.searchsorted(bounds, indices, "right") - 1
 
 
 def select_chunks(chunks: Chunks, start: int, stop: int) -> Chunks:
@@ -116,15 +145,25 @@ def group_chunks(chunks: Chunks, groups: Chunks) -> Chunks:
 
 
 @lru_cache(maxsize=4096)
+def _measure_short_grid(grid: Grid) -> tuple[tuple[int, ...], tuple[int, ...]]:
+    counts = tuple(sum(count for _, count in chunks) for chunks in grid)
+    return counts, tuple(sum(size * count for size, count in chunks) for chunks in grid)
+
+
 def get_chunk_counts(grid: Grid) -> tuple[int, ...]:
     """Return the number of chunks along each axis."""
-    return tuple(sum(count for _, count in chunks) for chunks in grid)
+    for chunks in grid:
+        if len(chunks) > MAX_HASHED_RUNS:
+            return tuple([len(get_bounds(item)) - 1 for item in grid])
+    return _measure_short_grid(grid)[0]
 
 
-@lru_cache(maxsize=4096)
 def get_grid_shape(grid: Grid) -> tuple[int, ...]:
     """Return the length of each axis."""
-    return tuple(sum(size * count for size, count in chunks) for chunks in grid)
+    for chunks in grid:
+        if len(chunks) > MAX_HASHED_RUNS:
+            return tuple([get_bounds(item)[-1] for item in grid])
+    return _measure_short_grid(grid)[1]
 
 
 def unravel_index(index: int, counts: tuple[int, ...]) -> tuple[int, ...]:
@@ -144,7 +183,7 @@ def ravel_index(indices: Iterable[int], counts: tuple[int, ...]) -> int:
     return linear_index
 
 
-@lru_cache(maxsize=16384)
+@cache_short_grids(16384, has_long_axis)
 def get_cell_region(grid: Grid, index: int) -> Region:
     """Return the region of the grid cell that has the given linear index."""
     indices = unravel_index(index, get_chunk_counts(grid))
@@ -154,7 +193,7 @@ def get_cell_region(grid: Grid, index: int) -> Region:
     )
 
 
-@lru_cache(maxsize=1024)
+@cache_short_grids(1024, has_long_axis)
 def split_region(grid: Grid, region: Region) -> tuple[tuple[int, Region], ...]:
     """Return (linear index, intersection) for each grid cell that has elements in region."""
     cells: list[tuple[int, Region]] = [(0, ())]

@@ -4,8 +4,9 @@ As a tree, the expression of a line holds a copy of the previous line for each u
 exponentially, and each line traverses all lines before it. See journal/decisions/lazy-results.md.
 """
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Sequence
 from enum import Enum, auto
+from itertools import compress, count
 from operator import is_not
 
 from msgspec.structs import replace
@@ -23,13 +24,17 @@ from reorder.primitives.expressions import (
     Scan,
     Strided,
     Take,
+    get_node_types,
     get_read_grid,
     get_structure_key,
+    has_source,
     is_formula,
     is_rechunk,
+    iterate_nodes,
     measure_expression,
 )
 from reorder.primitives.recomputation import is_recomputed
+from reorder.protocol.grid import Region
 from reorder.protocol.version import encode_dtype
 
 MAX_TREE_INSTRUCTIONS = 48
@@ -90,8 +95,12 @@ def fold_expression(expression: Expression, folding: KernelFolding = KernelFoldi
             stack += node.get_children()
     inner_graphs = {item for graph in set(graphs) for item in graph.operands if type(item) is Graph}
     graphs = [graph for graph in graphs if graph not in inner_graphs]
-    builder = _GraphBuilder(max(graphs, key=lambda graph: len(graph.steps), default=None), folding)
-    builder.append_step(builder.convert_node(expression))
+    if type(expression) is Overlay and (patched := _find_extensible_graph(expression, graphs)):
+        builder = _GraphBuilder(patched, folding)
+        builder.extend_patches(expression)
+    else:
+        builder = _GraphBuilder(max(graphs, key=lambda graph: len(graph.steps), default=None), folding)
+        builder.append_step(builder.convert_node(expression))
     return Graph(
         expression.shape,
         encode_dtype(expression.dtype),
@@ -102,6 +111,48 @@ def fold_expression(expression: Expression, folding: KernelFolding = KernelFoldi
         builder.has_kernels,
         builder.is_verified,
     )
+
+
+def _find_extensible_graph(overlay: Overlay, graphs: list[Graph]) -> Graph | None:
+    """Return the base of overlay if its last step is an Overlay, which none of the other graphs reads."""
+    base = overlay.operands[0]
+    if type(base) is not Graph or not _ends_with_patches(base) or base.dtype != overlay.dtype:
+        return None
+    index = len(base.steps) - 1
+    use_count = sum([graph.steps[index : index + 1] == base.steps[index:] for graph in graphs])
+    return base if base in graphs and use_count == 1 else None
+
+
+def _ends_with_patches(graph: Graph) -> bool:
+    return not graph.has_kernels and type(graph.steps[-1]) is Overlay
+
+
+def prune_graph_patches(graph: Graph, region: Region) -> Expression:
+    """Return an expression that equals graph in region. If that has few of many patches, drop the others."""
+    if not _ends_with_patches(graph):
+        return graph
+    indices = (last := graph.steps[-1]).find_patches(region)
+    if len(indices) >= min(MAX_TREE_INSTRUCTIONS, len(last.operands) - 1):
+        return graph
+    step = last.select_patches(indices)
+    if not indices and all(
+        node.reference_index < 0 for node in iterate_nodes(step) if type(node) is Reference
+    ):
+        return _resolve_references(step, graph.operands)
+    return replace(graph, steps=(*graph.steps[:-1], step))
+
+
+def _resolve_references(node: Expression, operands: tuple[Expression, ...]) -> Expression:
+    if type(node) is Reference:
+        return operands[~node.reference_index]
+    return node.replace_children(
+        tuple([_resolve_references(child, operands) for child in node.get_children()])
+    )
+
+
+def _count_shared_items(first: Sequence[Expression], second: Sequence[Expression]) -> int:
+    """Return the length of the prefix that consists of the same objects in both."""
+    return next(compress(count(), map(is_not, first, second)), min(len(first), len(second)))
 
 
 class _GraphBuilder:
@@ -125,14 +176,23 @@ class _GraphBuilder:
         self.term_count += measure_expression(step).term_count
         return len(self.steps) - 1
 
+    def extend_patches(self, overlay: Overlay) -> None:
+        """Add the patches of overlay to the last step. Each region would visit a whole chain of steps."""
+        last = self.steps.pop()
+        self._graph_indices.clear()
+        patches = tuple(map(self.convert_node, overlay.operands[1:]))
+        self.term_count += sum([measure_expression(patch).term_count for patch in patches])
+        self.steps.append(last.append_patches(overlay.replace_children((last.operands[0], *patches))))
+
     def convert_node(self, node: Expression, is_below_kernel: bool = False) -> Expression:
         """Return node with a Reference for each graph and for each operand."""
         if type(node) is Literal:
             return node
         if belongs_to_step(node):
-            return node.replace_children(
-                tuple([self.convert_node(child, is_below_kernel) for child in node.get_children()])
-            )
+            children = [self.convert_node(child, is_below_kernel) for child in node.get_children()]
+            if type(node) is Overlay and self._reads_only_files(children[0]):
+                children[0] = self._add_file_chunks(children[0])
+            return node.replace_children(tuple(children))
         joins_kernels = self._folding is KernelFolding.ALL
         is_outermost = self._folding is KernelFolding.OUTERMOST and not is_below_kernel
         if type(node) is Graph and (joins_kernels or not node.has_kernels) and node not in self.operands:
@@ -147,6 +207,20 @@ class _GraphBuilder:
         else:
             index = self._add_operand(node)
         return Reference(node.shape, encode_dtype(node.dtype), index)
+
+    def _reads_only_files(self, node: Expression) -> bool:
+        """Return whether node, a part of a step, depends on no step and no kernel."""
+        return all(
+            item.reference_index < 0
+            and get_node_types(self.operands[~item.reference_index]).isdisjoint((Blockwise, Scan, Graph))
+            for item in iterate_nodes(node)
+            if type(item) is Reference
+        )
+
+    def _add_file_chunks(self, node: Expression) -> Expression:
+        if type(node) is Reference and has_source(operand := self.operands[~node.reference_index]):
+            return replace(node, file_chunks=get_read_grid(operand))
+        return node.replace_children(tuple(map(self._add_file_chunks, node.get_children())))
 
     def _add_kernel(self, node: Blockwise | Scan) -> int:
         if node not in self._kernel_indices:
@@ -170,10 +244,10 @@ class _GraphBuilder:
         """Append the steps of graph that are new, and return the index of its last."""
         if graph in self._graph_indices:
             return self._graph_indices[graph]
-        indices = {~index: self._add_operand(operand) for index, operand in enumerate(graph.operands)}
+        new_operands = range(_count_shared_items(graph.operands, self.operands), len(graph.operands))
+        indices = {~index: self._add_operand(graph.operands[index]) for index in new_operands}
         # A step is the same object only in graphs that extend one graph, whose operands begin both lists.
-        differences = (index for index, flag in enumerate(map(is_not, graph.steps, self.steps)) if flag)
-        common_count = next(differences, min(len(graph.steps), len(self.steps)))
+        common_count = _count_shared_items(graph.steps, self.steps)
         known = {
             get_structure_key(self.steps[index]): index for index in range(common_count, len(self.steps))
         }

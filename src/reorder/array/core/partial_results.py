@@ -5,7 +5,6 @@ their Reducer.
 """
 
 from collections.abc import Callable, Sequence
-from functools import lru_cache
 from math import prod
 from typing import Any, NamedTuple, Protocol
 
@@ -21,6 +20,7 @@ from reorder.primitives.planning import ClusterShape, get_output_blocks, make_pe
 from reorder.primitives.stage import Axes, AxisMap, Loop, Operand, make_identity_axes
 from reorder.primitives.tiling import count_tiles, get_tile_elements, make_single_tile, subdivide_tiles
 from reorder.protocol.grid import Grid, get_chunk_counts, get_grid_shape, make_regular_chunks
+from reorder.protocol.grid_caches import cache_by_grid
 from reorder.protocol.version import Placement
 
 State = tuple[NDArray[Any], ...]
@@ -131,7 +131,7 @@ def finish_state(reducer: StateReducer, state: State) -> State:
     return (reducer.finish(state), *state[1:])
 
 
-@lru_cache(maxsize=1024)
+@cache_by_grid(maxsize=1024)
 def get_result_tiles(tiles: Grid, axes: AxisTuple, keepdims: bool) -> Grid:
     return tuple(
         ((1, 1),) if axis in axes else chunks
@@ -140,13 +140,13 @@ def get_result_tiles(tiles: Grid, axes: AxisTuple, keepdims: bool) -> Grid:
     )
 
 
-@lru_cache(maxsize=1024)
+@cache_by_grid(maxsize=1024)
 def _is_last_loop(loop: Loop, axes: AxisTuple) -> bool:
     block_counts = get_chunk_counts(loop.blocks)
     return all(block_counts[axis] == 1 for axis in axes)
 
 
-@lru_cache(maxsize=1024)
+@cache_by_grid(maxsize=1024)
 def _join_reduced_tiles(loop: Loop, axes: AxisTuple) -> Loop:
     shape = get_grid_shape(loop.tiles)
     tiles = [((shape[axis], 1),) if axis in axes else chunks for axis, chunks in enumerate(loop.tiles)]
@@ -154,7 +154,7 @@ def _join_reduced_tiles(loop: Loop, axes: AxisTuple) -> Loop:
     return Loop(tuple(tiles), tuple(blocks), loop.placement)
 
 
-@lru_cache(maxsize=1024)
+@cache_by_grid(maxsize=1024)
 def _plan_output(
     loop: Loop, axes: AxisTuple, keepdims: bool, trailing_shape: tuple[int, ...], is_last: bool
 ) -> tuple[tuple[int, ...], Axes]:
@@ -169,7 +169,7 @@ def _plan_output(
     return (*get_grid_shape(tiles), *trailing_shape), (*maps, *[None] * len(trailing_shape))
 
 
-@lru_cache(maxsize=1024)
+@cache_by_grid(maxsize=1024)
 def _plan_states(loop: Loop, axes: AxisTuple) -> tuple[Grid, Axes]:
     """Return the tiles and the axes of states that have one element per block along axes."""
     block_counts = get_chunk_counts(loop.blocks)

@@ -7,15 +7,16 @@ from math import prod
 from typing import Any, NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.lib.stride_tricks import as_strided
 
 from reorder.array.core.chunking import check_shape_size
+from reorder.array.core.graphs import prune_graph_patches
 from reorder.primitives.expressions import (
     Concatenate,
     Elementwise,
     Expression,
     Gather,
+    Graph,
     Overlay,
     Reshape,
     Strided,
@@ -29,6 +30,7 @@ from reorder.primitives.payload import pack_importable
 from reorder.primitives.regions import get_view_source
 from reorder.primitives.tiling import get_strided_tiles, make_single_tile, reshape_tiles
 from reorder.protocol.grid import (
+    Chunks,
     Grid,
     Region,
     encode_chunks,
@@ -38,6 +40,9 @@ from reorder.protocol.grid import (
     make_full_region,
 )
 from reorder.protocol.version import encode_dtype
+
+MAX_SHARED_CELLS = 32
+"""With more file chunks along an axis, the runs of a selection's indices are usually fewer ranges."""
 
 Shape = tuple[int, ...]
 Steps = tuple[tuple[int, ...], ...]
@@ -125,7 +130,10 @@ def apply_view(expression: Expression, view: ViewStep) -> Expression:
             expression = expression.base
         if is_identity(view, expression.shape):
             return expression
-        if type(expression) is Overlay and (pruned := _prune_patches(expression, view)) is not expression:
+        if (
+            type(expression) in (Overlay, Graph)
+            and (pruned := _prune_patches(expression, view)) is not expression
+        ):
             return apply_view(pruned, view)
         if is_formula(expression) and _is_selection(view):
             return select_operands(expression, view.shape, partial(_select_broadcast, view))
@@ -184,26 +192,18 @@ def _prune_operands(joined: Concatenate, view: StridedView) -> tuple[Expression,
     return Concatenate(shape, joined.dtype_code, operands, axis, lengths), view._replace(offsets=offsets)
 
 
-def _prune_patches(overlay: Overlay, view: StridedView) -> Expression:
+def _prune_patches(node: Expression, view: StridedView) -> Expression:
     """Drop the patches that view does not reach, so that x[i] += 1 does not copy all earlier patches."""
     if 0 in view.shape:
-        return overlay
+        return node
     region = get_view_source(view.offsets, view.steps, make_full_region(view.shape))[0]
-    base, *patches = overlay.operands
-    starts, steps = (
-        np.reshape(item, (len(patches), len(region))) for item in (overlay.starts, overlay.steps)
-    )
-    lasts = starts + steps * (np.reshape([patch.shape for patch in patches], starts.shape) - 1)
-    lows, highs = np.reshape(region, (-1, 2)).T
-    kept = np.flatnonzero(((starts < highs) & (lasts >= lows)).all(axis=1))
-    if len(kept) in (0, len(patches)):
-        return overlay if len(kept) else base
-    return replace(
-        overlay,
-        operands=(base, *[patches[index] for index in kept]),
-        starts=tuple(starts[kept].ravel().tolist()),
-        steps=tuple(steps[kept].ravel().tolist()),
-    )
+    if type(node) is not Overlay:
+        return prune_graph_patches(node, region) if type(node) is Graph else node
+    kept = node.find_patches(region)
+    pruned: Expression = node if len(kept) == len(node.operands) - 1 else node.select_patches(kept)
+    if kept and (base := _prune_patches(node.operands[0], view)) is not node.operands[0]:
+        return pruned.replace_children((base, *pruned.get_children()[1:]))
+    return pruned
 
 
 def get_component_dtype(dtype: np.dtype[Any]) -> np.dtype[Any]:
@@ -265,16 +265,29 @@ def transpose_expression(expression: Expression, order: tuple[int, ...]) -> Expr
     return apply_view(expression, make_transpose_view(expression.shape, order))
 
 
-def take_expression(expression: Expression, axis: int, indices: np.ndarray[Any, Any]) -> Expression:
-    """indices must be non-negative and within bounds. They are flattened."""
+def take_expression(
+    expression: Expression, axis: int, indices: np.ndarray[Any, Any], file_cells: Chunks | None = None
+) -> Expression:
+    """indices must be non-negative and within bounds. They are flattened.
+
+    file_cells are those along axis of a file that expression is combined with. Stored values are then read
+    in the same ranges. With one range per run of indices, the ranges of nested selections would multiply.
+    """
     shape = (*expression.shape[:axis], indices.size, *expression.shape[axis + 1 :])
     indices = indices.astype(np.int64, copy=False)
     if type(expression) is Strided and not any(expression.steps[axis]):
         return Strided(expression.base, shape, expression.offsets, expression.steps)
     if 0 in shape or not has_source(expression):
-        return Take(expression, shape, axis, indices.tobytes())
+        return Take(expression, shape, axis, indices.tobytes(), file_cells)
+    if (np.diff(indices.ravel()) == 1).all():  # xarray selects so when it sorts a sorted coordinate.
+        return apply_view(
+            expression, make_slice_view(expression.shape, axis, int(indices.min()), indices.size)
+        )
     if is_formula(expression) and indices.size < expression.shape[axis]:
-        return select_operands(expression, shape, partial(take_expression, axis=axis, indices=indices))
+        cells = get_read_grid(expression)[axis]
+        file_cells = cells if len(get_bounds(cells)) <= MAX_SHARED_CELLS + 1 else None
+        select = partial(take_expression, axis=axis, indices=indices, file_cells=file_cells)
+        return select_operands(expression, shape, select)
     start, stop = int(indices.min()), int(indices.max()) + 1
     expression = apply_view(expression, make_slice_view(expression.shape, axis, start, stop - start))
     return Take(expression, shape, axis, (indices - start).tobytes(), get_read_grid(expression)[axis])

@@ -54,6 +54,7 @@ from reorder.primitives.regions import Key, find_cell_indices
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
 from reorder.primitives.tiling import count_tiles, fit_tiles, get_tile_elements, merge_runs
 from reorder.protocol.grid import Grid, encode_chunks, get_bounds, get_chunk_counts, get_grid_shape
+from reorder.protocol.grid_caches import cache_by_grid
 
 MAX_SMALL_ELEMENTS = 1 << 18
 MAX_SMALL_INDEX_ELEMENTS = 1 << 16
@@ -237,7 +238,7 @@ def find_spans(index_shapes: tuple[Shape, ...]) -> tuple[tuple[int, ...], ...] |
     return spans if sum(map(len, spans)) == len(set().union(*spans)) else None
 
 
-@lru_cache(maxsize=1024)
+@cache_by_grid(maxsize=1024)
 def _plan_result(
     tiles: Grid,
     axes: tuple[int, ...],

@@ -5,7 +5,6 @@ Only launches of one source line are fused, and none can fail, so no error or wa
 """
 
 from collections import Counter
-from functools import lru_cache
 from itertools import groupby
 from math import prod
 
@@ -25,6 +24,7 @@ from reorder.primitives.layout import find_layout
 from reorder.primitives.sibling_kernels import merge_siblings
 from reorder.primitives.stage import Axes, Loop, Operand
 from reorder.protocol.grid import Grid, get_chunk_counts
+from reorder.protocol.grid_caches import cache_by_grid
 from reorder.protocol.version import Version
 
 MAX_FUSED_STAGES = 64
@@ -116,7 +116,7 @@ def _inline_producer(reader: StageRecord, producer: StageRecord, version: Versio
     return None
 
 
-@lru_cache(maxsize=256)
+@cache_by_grid(maxsize=256)
 def _is_read_once(blocks: Grid, axes: Axes) -> bool:
     """Return whether different blocks of a loop read different parts of an operand."""
     split_axes = {axis for axis, count in enumerate(get_chunk_counts(blocks)) if count > 1}

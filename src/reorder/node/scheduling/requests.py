@@ -8,7 +8,6 @@ from reorder.node.scheduling.task import (
     StolenTask,
     Task,
 )
-from reorder.primitives.stage import encode_inline
 from reorder.storage.interface import StorageFullError
 
 
@@ -55,7 +54,7 @@ def build_request(task: Task, inputs: list[InputPart]) -> TaskRequest:
     is_block = type(task) is BlockTask or (type(task) is StolenTask and task.is_whole_block)
     return TaskRequest(
         launch.context.epoch,
-        encode_inline(task.stage) if is_derived else launch.get_stage_bytes(stage_index),
+        launch.get_stage_bytes(stage_index),
         launch.descriptor.environments[stage_index],
         task.block,
         inputs,
@@ -69,4 +68,5 @@ def build_request(task: Task, inputs: list[InputPart]) -> TaskRequest:
         sequence=launch.sequence,
         writes_scratch=task.stage.writes_scratch,
         is_splittable=is_block and can_split_block(task.stage, task.tile_count),
+        tile_ranges=task.stage.loop.get_tile_ranges(task.block) if is_derived else None,
     )

@@ -5,13 +5,9 @@ A tile's rank is its index in C order among the tiles of its block.
 
 from math import prod
 
-from msgspec.structs import replace
-
 from reorder.primitives.input_keys import has_tile_keys
-from reorder.primitives.planning import get_output_blocks
-from reorder.primitives.stage import Loop, Output, Stage
+from reorder.primitives.stage import Loop, Stage
 from reorder.protocol.grid import Region, get_chunk_counts, get_region_shape, ravel_index, unravel_index
-from reorder.protocol.version import Placement
 
 
 def can_split_block(stage: Stage, tile_count: int) -> bool:
@@ -40,23 +36,4 @@ def find_subtask_ranges(block_ranges: Region, rank: int, max_tile_count: int) ->
     return tuple(
         (start + offset, start + offset + length)
         for (start, _), offset, length in zip(block_ranges, offsets, lengths, strict=True)
-    )
-
-
-def derive_stage(stage: Stage, tile_ranges: Region) -> tuple[Stage, int]:
-    """Return stage with other blocks, and the index of the one that consists of tile_ranges."""
-    blocks = tuple(
-        tuple((size, 1) for size in (start, stop - start, count - stop) if size)
-        for (start, stop), count in zip(tile_ranges, get_chunk_counts(stage.loop.tiles), strict=True)
-    )
-    counts = get_chunk_counts(blocks)
-    loop = Loop(stage.loop.tiles, blocks, Placement(prod(counts), 1, 0))
-    outputs = tuple(
-        Output(
-            replace(item.version, blocks=get_output_blocks(loop, item.axes, item.version.shape)), item.axes
-        )
-        for item in stage.outputs
-    )
-    return replace(stage, loop=loop, outputs=outputs), ravel_index(
-        [start > 0 for start, _ in tile_ranges], counts
     )

@@ -1,17 +1,17 @@
 """The kinds of task on a node. Only a task that is a whole block of this node's shards names blocks."""
 
-from functools import lru_cache
 from math import inf, prod
 
 from reorder.node.scheduling.checks import ReuseCheck
 from reorder.node.scheduling.launch import NodeLaunch
 from reorder.node.scheduling.states import CANCELLED_STATES, TRANSITIONS, WAITING, TaskState
-from reorder.node.scheduling.subtasks import derive_stage
 from reorder.node.transfer.resolver import InputSet
+from reorder.primitives.planning import derive_stage
 from reorder.primitives.stage import Loop, Stage
 from reorder.protocol.bulk import BulkRead
 from reorder.protocol.cluster import Member
-from reorder.protocol.grid import Region, get_region_shape
+from reorder.protocol.grid import Region, get_region_shape, has_long_axis
+from reorder.protocol.grid_caches import cache_short_grids
 from reorder.protocol.messages import TaskKey
 from reorder.protocol.stealing import ExecutorCrash, WorkGrant
 from reorder.protocol.version import BlockKey
@@ -237,7 +237,7 @@ def find_block_task(task: Task) -> BlockTask | None:
     return task if isinstance(task, BlockTask) else None
 
 
-@lru_cache(maxsize=4096)
+@cache_short_grids(4096, lambda loop, _: has_long_axis(loop.tiles) or has_long_axis(loop.blocks))
 def _measure_block(loop: Loop, block: int) -> tuple[int, int]:
     """Return the first tile of a block and its number of tiles. Consecutive launches often share a loop."""
     return loop.get_first_tile(block), prod(get_region_shape(loop.get_tile_ranges(block)))

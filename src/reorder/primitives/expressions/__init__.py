@@ -3,7 +3,7 @@
 Nodes call collect_reads to find the blocks that a task needs; executors call the functions of evaluation.
 """
 
-from reorder.primitives.expressions.base_nodes import Reader
+from reorder.primitives.expressions.base_nodes import Reader, get_node_types
 from reorder.primitives.expressions.elementwise_node import Elementwise, is_formula, is_map, make_map
 from reorder.primitives.expressions.evaluation import evaluate_into, evaluate_region, evaluate_regions
 from reorder.primitives.expressions.file_reads import (
@@ -39,6 +39,7 @@ from reorder.primitives.expressions.traversal import (
     is_rechunk,
     iterate_leaves,
     iterate_nodes,
+    may_read_versions,
     measure_expression,
     replace_sources,
 )
@@ -79,6 +80,7 @@ __all__ = [
     "evaluate_region",
     "evaluate_regions",
     "get_nbytes",
+    "get_node_types",
     "get_read_amplification",
     "get_read_grid",
     "get_structure_key",
@@ -94,6 +96,7 @@ __all__ = [
     "iterate_leaves",
     "iterate_nodes",
     "make_map",
+    "may_read_versions",
     "measure_expression",
     "migrate_expressions",
     "replace_sources",

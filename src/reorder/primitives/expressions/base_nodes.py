@@ -1,7 +1,9 @@
 """The interface of the nodes of an expression. No method is called with an empty region."""
 
 from collections.abc import Callable
-from typing import Any, Self, TypeAlias
+from functools import wraps
+from typing import Any, Self, TypeAlias, TypeVar
+from weakref import WeakKeyDictionary
 
 import numpy as np
 from msgspec import Struct
@@ -20,7 +22,7 @@ Reader = Callable[[Version, Region], NDArray[Any]]
 """Returns a read-only array with one region of a version."""
 
 
-class Node(Struct, tag=True, array_like=True, eq=False, gc=False):
+class Node(Struct, tag=True, array_like=True, eq=False, weakref=True):
     def get_children(self) -> tuple[Child, ...]:
         return ()
 
@@ -39,6 +41,10 @@ class Node(Struct, tag=True, array_like=True, eq=False, gc=False):
         """Like get_child_regions, for a task that has just evaluated the region before this one."""
         return self.get_child_regions(region)
 
+    def has_file(self) -> bool:
+        """Return whether a leaf of this node is read from a file."""
+        return any(child.has_file() for child in self.get_children())
+
     def find_chunk_cuts(self, region: Region) -> list[Cut]:
         """Return the known bounds between file chunks that lie strictly inside region. They may repeat."""
         return []
@@ -49,6 +55,31 @@ class Node(Struct, tag=True, array_like=True, eq=False, gc=False):
 
     def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
         out[...] = self.evaluate(region, reader)
+
+
+_Value = TypeVar("_Value")
+
+
+def cache_by_node(function: Callable[[Child], _Value]) -> Callable[[Child], _Value]:
+    """Keep each result while its node lives. It must not be None, and must not refer to that node."""
+    values: WeakKeyDictionary[Node, _Value] = WeakKeyDictionary()
+
+    @wraps(function)
+    def get_value(node: Child) -> _Value:
+        if (value := values.get(node)) is None:
+            value = values[node] = function(node)
+        return value
+
+    return get_value
+
+
+@cache_by_node
+def get_node_types(expression: Child) -> frozenset[type]:
+    """Return the types of expression and its descendants."""
+    nodes = [expression]
+    for node in nodes:
+        nodes += node.get_children()
+    return frozenset(map(type, nodes))
 
 
 class TypedNode(Node):

@@ -1,12 +1,12 @@
 """Relates the regions of an expression to the chunks of the files that it reads."""
 
 from bisect import bisect_left, bisect_right
-from functools import lru_cache
 from itertools import chain, islice, pairwise, product
 from math import prod
 
 import numpy as np
 
+from reorder.primitives.expressions.base_nodes import cache_by_node, get_node_types
 from reorder.primitives.expressions.elementwise_node import Elementwise
 from reorder.primitives.expressions.graph_nodes import Graph
 from reorder.primitives.expressions.join_nodes import Concatenate, Overlay
@@ -14,7 +14,7 @@ from reorder.primitives.expressions.kernel_nodes import Blockwise, Scan
 from reorder.primitives.expressions.leaf_nodes import Source
 from reorder.primitives.expressions.nodes import Expression
 from reorder.primitives.expressions.selection_nodes import Gather, Reshape, Strided, Take
-from reorder.primitives.expressions.traversal import has_source, is_kernel, iterate_nodes
+from reorder.primitives.expressions.traversal import has_source, is_kernel
 from reorder.primitives.regions import find_cell_indices
 from reorder.primitives.scratch_layout import get_read_units
 from reorder.primitives.tiling import (
@@ -37,6 +37,7 @@ from reorder.protocol.grid import (
     merge_regions,
     replace_range,
 )
+from reorder.protocol.grid_caches import cache_by_grid
 
 MAX_PIECE_ELEMENTS = 1 << 22
 """A region that reads more than this from files is evaluated in pieces, if it spans several chunks."""
@@ -64,7 +65,7 @@ def collect_source_reads(expression: Expression, region: Region) -> list[tuple[S
         node, part = stack.pop()
         if type(node) is Source:
             reads.append((node, part))
-        else:
+        elif type(node) not in (Take, Gather) or Source in get_node_types(node):
             stack += node.get_continued_regions(part)
     return reads
 
@@ -73,6 +74,7 @@ def get_source_chunks(source: Source) -> Grid:
     return source.chunks or make_single_tile(source.shape)
 
 
+@cache_by_node
 def get_read_grid(expression: Expression) -> Grid:
     """Return the chunks of the largest file operand, in the coordinates of expression.
 
@@ -209,7 +211,7 @@ def _take_chunks(chunks: Chunks, index_bytes: bytes) -> Chunks:
     return tuple(zip(sizes[starts].tolist(), np.diff(starts, append=len(sizes)).tolist(), strict=True))
 
 
-@lru_cache(maxsize=16)
+@cache_by_grid(maxsize=16)
 def _gather_chunks(cells: Grid, point_bytes: bytes) -> Chunks:
     """Return one chunk per cell if the points are sorted by cell, and otherwise chunks of a cell's size."""
     points, cell_size = np.frombuffer(point_bytes, np.int64).reshape(len(cells), -1), get_tile_elements(cells)
@@ -298,7 +300,7 @@ def split_file_region(expression: Expression, region: Region) -> list[Region]:
 
 def is_scanned_backward(expression: Expression, first: Region, last: Region) -> bool:
     """Return whether the scans in expression reach the region last before first, as under a reversed view."""
-    return any(type(node) is Scan for node in iterate_nodes(expression)) and (
+    return Scan in get_node_types(expression) and (
         _sum_scan_positions(expression, first) > _sum_scan_positions(expression, last)
     )
 

@@ -2,10 +2,12 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from heapq import heappop, heappush
 from typing import Any
 
 from numpy.typing import NDArray
 
+from reorder.primitives.expressions.join_nodes import Overlay
 from reorder.primitives.regions import slice_array
 from reorder.protocol.grid import (
     Region,
@@ -28,22 +30,32 @@ Demands = dict[int, list[Demand]]
 """By the index that a Reference has."""
 
 
-def plan_demands(steps: Sequence[Any], region: Region) -> Demands:
-    """Return what evaluating region of the last of steps reads."""
+def plan_demands(
+    steps: Sequence[Any], region: Region, file_reads: list[tuple[int, Region]] | None = None
+) -> Demands:
+    """Return what evaluating region of the last of steps reads. Only the steps that it reads are visited.
+
+    file_reads receives what the references with file_chunks read, and the result then omits them.
+    """
     demands = {len(steps) - 1: [Demand(region, len(steps))]}
-    for index in reversed(range(len(steps))):
-        if index not in demands:
-            continue
+    pending = [1 - len(steps)]
+    while pending:
+        index = -heappop(pending)
         demands[index] = _merge_demands(demands[index], joins_neighbors=False)
         stack, reads = [(steps[index], demand.region) for demand in demands[index]], Demands()
         while stack:
             node, part = stack.pop()
             if (reference := getattr(node, "reference_index", None)) is None:
-                stack += node.get_child_regions(part)
+                skips_chunks = file_reads is not None and type(node) is Overlay
+                stack += node.get_continued_regions(part) if skips_chunks else node.get_child_regions(part)
+            elif file_reads is not None and node.file_chunks is not None:
+                file_reads.append((reference, part))
             else:
                 reads.setdefault(reference, []).append(Demand(part, index))
         # Joining the neighbors that different steps read would hold all of x for `total += x[i]`.
         for reference, items in reads.items():
+            if reference >= 0 and reference not in demands:
+                heappush(pending, -reference)
             demands.setdefault(reference, []).extend(_merge_demands(items, joins_neighbors=True))
     return {
         index: items if index >= 0 else _merge_demands(items, joins_neighbors=False)
@@ -76,10 +88,13 @@ class _StepReader:
     def __init__(self, demands: Demands, operands: Sequence[Any], reader: Any) -> None:
         self._demands, self._operands, self._reader = demands, operands, reader
 
+    def read_operand(self, index: int, region: Region) -> NDArray[Any]:
+        return self._operands[~index].evaluate(region, self._reader)  # type: ignore[no-any-return]
+
     def read_reference(self, index: int, region: Region) -> NDArray[Any]:
         demand = next(item for item in reversed(self._demands[index]) if contains_region(item.region, region))
         if demand.values is None:
-            demand.values = self._operands[~index].evaluate(demand.region, self._reader)
+            demand.values = self.read_operand(index, demand.region)
         return slice_array(demand.values, get_relative_slices(region, demand.region))
 
 
@@ -87,15 +102,15 @@ def evaluate_steps(
     steps: Sequence[Any], operands: Sequence[Any], region: Region, reader: Any
 ) -> NDArray[Any]:
     """Return region of the last of steps. A value is freed after the last step that reads it."""
-    demands = plan_demands(steps, region)
+    demands = plan_demands(steps, region, [])
     step_reader = _StepReader(demands, operands, reader)
     expirations: dict[int, list[int]] = {}
     for index, items in demands.items():
         for demand in items:
             expirations.setdefault(demand.last_step, []).append(index)
-    for index, step in enumerate(steps):
-        for demand in demands.get(index, ()):
-            demand.values = step.evaluate(demand.region, step_reader)
+    for index in sorted([index for index in demands if index >= 0]):
+        for demand in demands[index]:
+            demand.values = steps[index].evaluate(demand.region, step_reader)
         for expired in expirations.get(index, ()):
             demands[expired].pop()  # The demands of an index are in the order of decreasing last_step.
     return step_reader.read_reference(len(steps) - 1, region)

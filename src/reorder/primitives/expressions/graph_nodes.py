@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from reorder.primitives.coverage import Cut, find_grid_cuts
 from reorder.primitives.expressions import base_nodes
 from reorder.primitives.expressions.base_nodes import Child, Reader, TypedNode, VariadicNode
-from reorder.primitives.expressions.graph_evaluation import evaluate_steps, plan_demands
+from reorder.primitives.expressions.graph_evaluation import Demands, evaluate_steps, plan_demands
 from reorder.protocol.grid import (
     Grid,
     Region,
@@ -22,9 +22,18 @@ class Reference(TypedNode):
     """Inside a step of a Graph: step reference_index, or operand ~reference_index if that is negative."""
 
     reference_index: int
+    file_chunks: Grid | None = None
+    """Of an operand below patches. It is read as in a tree, without the chunks that the patches cover."""
+
+    def has_file(self) -> bool:
+        return self.file_chunks is not None
+
+    def find_chunk_cuts(self, region: Region) -> list[Cut]:
+        return find_grid_cuts(self.file_chunks, region) if self.file_chunks else []
 
     def evaluate(self, region: Region, reader: Any) -> NDArray[Any]:
-        return reader.read_reference(self.reference_index, region)  # type: ignore[no-any-return]
+        read = reader.read_reference if self.file_chunks is None else reader.read_operand
+        return read(self.reference_index, region)  # type: ignore[no-any-return]
 
 
 class Graph(VariadicNode):
@@ -53,12 +62,16 @@ class Graph(VariadicNode):
         return find_grid_cuts(self.cells, region)
 
     def get_child_regions(self, region: Region) -> list[tuple[Child, Region]]:
-        demands = plan_demands(self.steps, region)
-        return [
-            (operand, demand.region)
-            for index, operand in enumerate(self.operands)
-            for demand in demands.get(~index, ())
-        ]
+        return self._list_operand_regions(plan_demands(self.steps, region))
+
+    def get_continued_regions(self, region: Region) -> list[tuple[Child, Region]]:
+        file_reads: list[tuple[int, Region]] = []
+        regions = self._list_operand_regions(plan_demands(self.steps, region, file_reads))
+        return regions + [(self.operands[~index], part) for index, part in file_reads]
+
+    def _list_operand_regions(self, demands: Demands) -> list[tuple[Child, Region]]:
+        indices = sorted([~index for index in demands if index < 0])
+        return [(self.operands[index], demand.region) for index in indices for demand in demands[~index]]
 
     def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
         if not self.has_kernels or len(parts := split_region(self.cells, region)) == 1:

@@ -1,14 +1,17 @@
 """The nodes that assemble their value from parts of several operands."""
 
 from bisect import bisect_left, bisect_right
+from collections.abc import Sequence
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from reorder.primitives.coverage import Cut, find_uncovered_regions
 from reorder.primitives.expressions.base_nodes import Child, Reader, VariadicNode
-from reorder.primitives.expressions.leaf_nodes import Source
+from reorder.primitives.expressions.patch_index import PatchIndex
 from reorder.primitives.regions import (
     get_strided_overlap,
     slice_array,
@@ -130,8 +133,9 @@ class Faced(VariadicNode):
                 )
 
 
-def _has_file(node: Child) -> bool:
-    return type(node) is Source or any(map(_has_file, node.get_children()))
+MAX_UNINDEXED_PATCHES = 8
+
+_patch_indices: WeakKeyDictionary["Overlay", PatchIndex] = WeakKeyDictionary()
 
 
 class Overlay(VariadicNode):
@@ -145,11 +149,44 @@ class Overlay(VariadicNode):
     """One per axis for each patch, and so are steps."""
     steps: tuple[int, ...]
 
+    def _get_index(self) -> PatchIndex:
+        if (index := _patch_indices.get(self)) is None:
+            shapes = [patch.shape for patch in self.operands[1:]]
+            index = _patch_indices[self] = PatchIndex.from_patches(self.starts, self.steps, shapes)
+        return index
+
+    def find_patches(self, region: Region) -> Sequence[int]:
+        """Return the increasing indices of the patches whose bounding box intersects region."""
+        return self._get_index().find_patches(region) if region else range(len(self.operands) - 1)
+
+    def select_patches(self, indices: Sequence[int]) -> Child:
+        """Return operands[0] with only the patches that have indices."""
+        spans = [slice(index * len(self.shape), (index + 1) * len(self.shape)) for index in indices]
+        if not spans:
+            return self.operands[0]
+        return replace(
+            self,
+            operands=(self.operands[0], *[self.operands[index + 1] for index in indices]),
+            starts=tuple([start for span in spans for start in self.starts[span]]),
+            steps=tuple([step for span in spans for step in self.steps[span]]),
+        )
+
+    def append_patches(self, other: "Overlay") -> "Overlay":
+        """Return this node with the patches of other after its own."""
+        operands = self.operands + other.operands[1:]
+        result = replace(
+            self, operands=operands, starts=self.starts + other.starts, steps=self.steps + other.steps
+        )
+        if self in _patch_indices:
+            _patch_indices[result] = self._get_index().concatenate_index(other._get_index())
+        return result
+
     def _find_parts(self, region: Region) -> list[tuple[Child, Region, tuple[slice, ...]]]:
         """Return (operand, its region, slices of region), from the last operand that covers region on."""
         ndim, shape, parts = len(region), get_region_shape(region), []
-        for index in range(len(self.operands) - 1, 0, -1):
-            patch, span = self.operands[index], slice((index - 1) * ndim, index * ndim)
+        count = len(self.operands) - 1
+        for index in reversed(self.find_patches(region) if count > MAX_UNINDEXED_PATCHES else range(count)):
+            patch, span = self.operands[index + 1], slice(index * ndim, (index + 1) * ndim)
             part, slices = get_strided_overlap(self.starts[span], self.steps[span], patch.shape, region)
             if not is_empty_region(part):
                 parts.append((patch, part, slices))
@@ -160,7 +197,7 @@ class Overlay(VariadicNode):
     def _find_needed_parts(self, region: Region) -> list[tuple[Child, Region, tuple[slice, ...]]]:
         """Return _find_parts without the file chunks of operands[0] that the patches cover."""
         (base, _, base_slices), *patches = parts = self._find_parts(region)
-        if base_slices or not patches or not _has_file(base):
+        if base_slices or not patches or not base.has_file():
             return parts
         ranges = [
             [range(*span)[item] for span, item in zip(region, slices, strict=True)] for *_, slices in patches

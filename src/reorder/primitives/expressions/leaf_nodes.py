@@ -75,6 +75,9 @@ class Source(TypedNode):
     def get_payloads(self) -> list[bytes]:
         return [self.source.data]
 
+    def has_file(self) -> bool:
+        return True
+
     def find_chunk_cuts(self, region: Region) -> list[Cut]:
         return find_grid_cuts(self.chunks, region) if self.chunks else []
 

@@ -165,7 +165,7 @@ class Take(UnaryNode):
     indices: bytes
     """Non-negative int64 values."""
     cells: Chunks | None = None
-    """The file chunks of base along axis. One range is read from each."""
+    """The file chunks of base along axis. At most one range is read from each."""
 
     def get_payloads(self) -> list[bytes]:
         return [self.indices]

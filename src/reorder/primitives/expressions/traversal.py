@@ -7,13 +7,14 @@ from typing import Any, NamedTuple
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
+from reorder.primitives.expressions.base_nodes import get_node_types
 from reorder.primitives.expressions.elementwise_node import Elementwise, is_formula
 from reorder.primitives.expressions.graph_nodes import Graph
-from reorder.primitives.expressions.join_nodes import Overlay
+from reorder.primitives.expressions.join_nodes import Concatenate, Overlay
 from reorder.primitives.expressions.kernel_nodes import Blockwise, Scan
 from reorder.primitives.expressions.leaf_nodes import Literal, Source, Stored
 from reorder.primitives.expressions.nodes import Expression
-from reorder.primitives.expressions.selection_nodes import Gather
+from reorder.primitives.expressions.selection_nodes import Gather, Take
 from reorder.primitives.payload import MAX_INLINE_BYTES, Payload, pack_object
 from reorder.protocol.grid import Region, is_empty_region
 from reorder.protocol.version import Version
@@ -79,6 +80,11 @@ def is_derived(expression: Expression) -> bool:
     )
 
 
+def may_read_versions(node: Expression) -> bool:
+    """Return False only if no Stored is below node. Only a node that can have many regions is searched."""
+    return type(node) not in (Take, Gather, Concatenate, Graph) or Stored in get_node_types(node)
+
+
 def collect_reads(expression: Expression, region: Region, reads: Reads) -> None:
     """Append the regions of versions that evaluate_region reads."""
     stack = [] if is_empty_region(region) else [(expression, region)]
@@ -86,7 +92,7 @@ def collect_reads(expression: Expression, region: Region, reads: Reads) -> None:
         node, part = stack.pop()
         if type(node) is Stored:
             reads.append((node.version, part))
-        elif type(node) is not Graph or get_versions(node):  # The regions of a graph take long to find.
+        elif may_read_versions(node):
             stack.extend(node.get_child_regions(part))
 
 
