@@ -2,7 +2,7 @@
 
 import pytest
 
-from reorder.files.object_store.fsspec_clients import _parse_timestamp
+from reorder.files.object_store.s3_responses import parse_timestamp
 
 botocore_utils = pytest.importorskip("botocore.utils")
 
@@ -20,9 +20,9 @@ botocore_utils = pytest.importorskip("botocore.utils")
     ],
 )
 def test_timestamp_equals_that_of_botocore(value):
-    assert _parse_timestamp(value) == botocore_utils.parse_timestamp(value)
+    assert parse_timestamp(value) == botocore_utils.parse_timestamp(value)
 
 
 def test_invalid_timestamp_raises_the_error_that_botocore_expects():
     with pytest.raises(ValueError, match="Invalid timestamp"):
-        _parse_timestamp("never")
+        parse_timestamp("never")

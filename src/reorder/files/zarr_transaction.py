@@ -245,6 +245,7 @@ class ZarrTransaction:
                 area.replaced_keys = list_replaced_keys(self.store, area.target, area.initial_versions)
             if self._client_writes:
                 self._write_in_client()
+            area.session = self._task_writes[0].array.session if self._task_writes else None
             # Tasks read nothing that the client stages.
             task_results, _ = wait_for_both(
                 self._run_tasks, run_all(self.store.flush_values(), area.prepare_publication())

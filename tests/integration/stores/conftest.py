@@ -7,7 +7,7 @@ import uuid
 import pytest
 
 import reorder as ro
-from reorder.files.object_store import fsspec_clients, s3_transfers
+from reorder.files.object_store import fsspec_clients, request_tasks, s3_transfers
 from tests.integration.stores.s3_requests import SECRET, request_hooks
 
 s3fs = pytest.importorskip("s3fs")
@@ -60,6 +60,13 @@ def completion_path(request, monkeypatch):
     if request.param:
         monkeypatch.setattr(fsspec_clients, "MIN_THREADED_UPLOADS", 1)
         monkeypatch.setattr(s3_transfers, "PAUSE_SECONDS", 0)
+
+
+@pytest.fixture
+def requests_in_tasks(monkeypatch):
+    """Publish each write like a large one."""
+    monkeypatch.setattr(request_tasks, "MIN_KEY_COUNT", 1)
+    monkeypatch.setattr(request_tasks, "MIN_BATCH_LENGTH", 1)
 
 
 @pytest.fixture

@@ -1,13 +1,14 @@
 """Services differ in the markers of a truncated page. No listing loops, or passes a part off as the whole."""
 
 import random
+from bisect import bisect_right
 
 import numpy as np
 import pytest
 import s3fs
 import zarr
 
-from reorder.files.object_store import fsspec_clients, snapshots
+from reorder.files.object_store import fsspec_clients, key_ranges
 from reorder.files.object_store.event_loop import wait_for
 from reorder.files.zarr_opening import make_source
 from tests.integration.stores.s3_requests import make_store_client
@@ -97,14 +98,14 @@ def test_key_ranges_are_complete_for_any_boundaries(url, options, monkeypatch, s
         if start_after != "unsorted":
             names.sort()
         boundaries = sorted(generator.choices(all_names, k=generator.randrange(8)))
-        objects = wait_for(store_client.list_key_ranges("prefix", boundaries))
+        objects = wait_for(store_client.list_key_ranges("prefix", key_ranges.KeyRanges(boundaries)))
         assert {name: info.version for name, info in objects.items()} == {name: name for name in names}
 
 
 def test_key_range_that_cannot_continue_raises(url, options, monkeypatch):
     replace_pages(monkeypatch, "list_objects_v2", lambda _: {"IsTruncated": True})
     with pytest.raises(OSError, match=f"the listing of {url}/prefix is incomplete"):
-        wait_for(make_store_client(url, options).list_key_ranges("prefix", ["a", "b"]))
+        wait_for(make_store_client(url, options).list_key_ranges("prefix", key_ranges.KeyRanges(["a", "b"])))
 
 
 @pytest.mark.parametrize("zarr_format", [2, 3])
@@ -123,6 +124,45 @@ def test_large_sparse_array_has_the_versions_of_a_sequential_listing(url, option
 
     monkeypatch.setattr(s3fs.S3FileSystem, "_call_s3", call_with_small_pages)
     versions = make_source(array).snapshot.versions
-    assert len(start_keys) == 7 and versions.shape[1] > 12
-    monkeypatch.setattr(snapshots, "MIN_SPLIT_FILE_COUNT", 5001)
+    assert len(start_keys) == 20 and versions.shape[1] > 12
+    monkeypatch.setattr(key_ranges, "MIN_SPLIT_KEY_COUNT", 5001)
     np.testing.assert_array_equal(versions, make_source(array).snapshot.versions)
+
+
+@pytest.mark.parametrize("key_format", ["c/{}/{}", "{}.{}"])
+@pytest.mark.parametrize("counts", [(1000, 1), (12_345, 3), (11, 101), (1, 100_001)])
+def test_ranges_of_a_complete_array_list_each_key_about_once(url, options, monkeypatch, key_format, counts):
+    names = [key_format.format(*position) for position in np.ndindex(counts)]
+    ranges, page_lengths = key_ranges.split_chunk_grid(key_format, counts), []
+    assert ranges == key_ranges.split_names(names)
+    names = sorted([*names, ".zarray", "zarr.json"])
+
+    async def list_page(_, method, **request):
+        start_name = request.get("ContinuationToken", request.get("StartAfter", ""))
+        start = bisect_right(names, start_name.removeprefix(request["Prefix"]))
+        page = names[start : (stop := start + request["MaxKeys"])]
+        page_lengths.append(len(page))
+        items = [{"Key": request["Prefix"] + name, "ETag": name} for name in page]
+        return {"Contents": items, "IsTruncated": stop < len(names), "NextContinuationToken": page[-1]}
+
+    monkeypatch.setattr(s3fs.S3FileSystem, "_call_s3", list_page)
+    assert sorted(wait_for(make_store_client(url, options).list_key_ranges("prefix", ranges))) == names
+    assert len(ranges.boundaries) >= 3 and sum(page_lengths) < 1.02 * len(names)
+
+
+def test_listed_objects_equal_those_of_botocore(url, options):
+    file_system = s3fs.S3FileSystem(**options)
+    file_system.pipe(
+        {f"{url}/{name}": name.encode() for name in ("a b", "a+b", "%41", "<&>", "\u00e9/0", " c ")}
+    )
+    root = f"{url.removeprefix('s3://bucket/')}/"
+    items = file_system.call_s3("list_objects_v2", Bucket="bucket", Prefix=root)["Contents"]
+    expected = {
+        item["Key"].removeprefix(root): (
+            item["Size"],
+            item["ETag"].strip('"'),
+            item["LastModified"].timestamp(),
+        )
+        for item in items
+    }
+    assert len(expected) == 6 and wait_for(make_store_client(url, options).list_objects("")) == expected

@@ -10,7 +10,7 @@ import s3fs
 from msgspec import json
 from zarr.storage import MemoryStore
 
-from reorder.files.object_store import publication, staging
+from reorder.files.object_store import publication, request_tasks, staging
 from reorder.files.object_store.event_loop import wait_for
 from tests.integration.stores.s3_requests import (
     intercept_completions,
@@ -116,6 +116,29 @@ def test_fault_at_each_request(create_target, expire_uploads, monkeypatch, kind,
 
     states = check_each_step(create_target, kind, counter, run_write)
     assert len(states) > 8 and ("old" in states or fault == "lost_reply") and "new" in states
+
+
+@pytest.mark.parametrize("kind", ["create", "replace"])
+def test_fault_at_each_request_around_tasks(
+    create_target, expire_uploads, requests_in_tasks, monkeypatch, kind
+):
+    """A launch is one step, which a killed client no longer makes."""
+    counter, send_in_tasks = inject_faults(monkeypatch, "kill"), request_tasks.send_in_tasks
+
+    def send_or_fail(session, send_requests, arguments):
+        if arguments and (counter.count_step() or counter.has_faulted):
+            raise ConnectionError
+        return send_in_tasks(session, send_requests, arguments)
+
+    def run_write(counter, write):
+        outcome = run_in_thread(counter, write)
+        counter.set_fault_index(None)
+        expire_uploads()
+        return outcome
+
+    monkeypatch.setattr(request_tasks, "send_in_tasks", send_or_fail)
+    states = check_each_step(create_target, kind, counter, run_write)
+    assert len(states) > 8 and {"old", "new"} == set(states)
 
 
 def interrupt_append(target, monkeypatch, key_prefixes):

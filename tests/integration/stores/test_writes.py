@@ -128,6 +128,7 @@ def test_update_that_is_not_wholly_staged_is_discarded(url, options, monkeypatch
 
 
 def test_service_without_conditional_writes_is_refused_before_any_task(client, url, options, monkeypatch):
+    monkeypatch.setattr("reorder.files.object_store.staging._checked_services", [])
     monkeypatch.setattr(S3Client, "create_object", S3Client.write_object)
     monkeypatch.setattr(zarr_transaction, "run_staging_tasks", None)
     with pytest.raises(NotImplementedError, match="If-None-Match"):

@@ -48,6 +48,12 @@ def run_in_threads(function: Callable[[Item], object], items: Sequence[Item]) ->
         list(pool.map(function, items))
 
 
+async def _cancel_tasks(tasks: Sequence[asyncio.Task[Any]]) -> None:
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
+
+
 def wait_for(coroutine: Coroutine[Any, Any, Item]) -> Item:
     """Run coroutine on zarr-python's event loop, to which the connections of a store belong.
 
@@ -61,17 +67,12 @@ def wait_for(coroutine: Coroutine[Any, Any, Item]) -> Item:
         tasks.append(loop.create_task(coroutine))
         tasks[0].add_done_callback(lambda _: done_lock.release())
 
-    async def cancel_task() -> None:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
-
     done_lock.acquire()
     try:
         loop.call_soon_threadsafe(start_task)
         done_lock.acquire()
     except KeyboardInterrupt:
-        wait_for(cancel_task())
+        wait_for(_cancel_tasks(tasks))
         raise
     with translate_request_errors():
         return tasks[0].result()
@@ -105,6 +106,36 @@ class BackgroundCall(Generic[Item]):
     def cancel_call(self) -> None:
         """Does not wait for the requests in flight, so use it only for a coroutine that changes nothing."""
         self._future.cancel()
+
+
+class WaitingThread:
+    """Lets a coroutine call blocking functions in the thread that waits for it."""
+
+    def __init__(self) -> None:
+        self._calls: asyncio.Queue[tuple[Callable[[], Any], asyncio.Future[Any]] | None] = asyncio.Queue()
+
+    async def call_function(self, function: Callable[[], Item]) -> Item:
+        future: asyncio.Future[Item] = asyncio.get_running_loop().create_future()
+        self._calls.put_nowait((function, future))
+        return await future
+
+    def wait_for(self, coroutine: Coroutine[Any, Any, Item]) -> Item:
+        """Like wait_for. An exception of a function cancels coroutine, and is raised here."""
+        tasks: list[asyncio.Task[Item]] = []
+
+        async def start_task() -> None:
+            tasks.append(asyncio.create_task(coroutine))
+            tasks[0].add_done_callback(lambda _: self._calls.put_nowait(None))
+
+        try:
+            wait_for(start_task())
+            while (call := wait_for(self._calls.get())) is not None:
+                _get_loop().call_soon_threadsafe(call[1].set_result, call[0]())
+        except BaseException:
+            wait_for(_cancel_tasks(tasks))
+            raise
+        with translate_request_errors():
+            return tasks[0].result()
 
 
 def wait_for_both(function: Callable[[], Item], coroutine: Coroutine[Any, Any, Other]) -> tuple[Item, Other]:

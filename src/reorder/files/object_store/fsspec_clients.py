@@ -5,11 +5,18 @@ import errno
 import posixpath
 import secrets
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Hashable, Mapping, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Collection,
+    Hashable,
+    Iterator,
+    Mapping,
+    Sequence,
+)
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from datetime import datetime
-from email.utils import parsedate_to_datetime
 from functools import lru_cache
 from importlib import import_module
 from typing import Any
@@ -22,6 +29,8 @@ from reorder.files.backend_source import ReaderIdentity, identify_reader
 from reorder.files.http_requests import SAMPLE_BYTES, FileSample, make_sample, parse_http_time
 from reorder.files.locations import find_origin_url, get_protocols, is_cache, join_key
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_all, run_concurrently, wait_for
+from reorder.files.object_store.key_ranges import KeyRanges
+from reorder.files.object_store.s3_responses import parse_listed_objects, parse_timestamp
 from reorder.files.object_store.s3_transfers import (
     S3Transfers,
     TransferError,
@@ -246,7 +255,7 @@ class S3Client(FsspecClient):
 
     def get_service_key(self) -> Hashable:
         """The instance of s3fs keeps the endpoint that it has first resolved."""
-        return self.store.fs, self.store.path
+        return self.store.fs, self.store.fs.split_path(self.store.path)[0]
 
     def get_metadata_store(self) -> FsspecStore:
         """With a higher max_concurrency, s3fs sends a HEAD request first, and lists if that finds nothing."""
@@ -383,30 +392,30 @@ class S3Client(FsspecClient):
     async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
         return _describe_objects(await self._list_entries(prefix))
 
-    async def list_key_ranges(self, prefix: str, boundaries: Sequence[str]) -> dict[str, ObjectInfo]:
+    async def list_key_ranges(self, prefix: str, key_ranges: KeyRanges) -> dict[str, ObjectInfo]:
         """Each range ends at an object that a later range has listed, or at the end of the prefix.
 
         No names are compared, so the result is complete for any boundaries and any order of the service.
         """
-        if not boundaries:
+        if not key_ranges.boundaries:
             return await self.list_objects(prefix)
         root = self.store.fs.split_path(self._get_path(prefix))[1]
-        ranges = [self._iterate_pages(prefix)]
-        ranges += [self._iterate_pages(prefix, StartAfter=join_key(root, name)) for name in boundaries]
-        entries: dict[str, Any] = {}
+        starts = [{}, *({"StartAfter": join_key(root, name)} for name in key_ranges.boundaries)]
+        ranges = [self._iterate_pages(prefix, key_ranges.iterate_page_lengths(), **item) for item in starts]
+        objects: dict[str, ObjectInfo] = {}
 
         async def list_range(index: int) -> None:
             later_names = {next(iter(page)) for page in first_pages[index + 1 :] if page}
             page = first_pages[index]
             while page is not None:
-                entries.update(page)
+                objects.update(_describe_objects(page))
                 page = await anext(ranges[index], None) if later_names.isdisjoint(page) else None
 
         # A directory bucket refuses StartAfter. Any other error recurs below.
         with suppress(OSError):
             first_pages = await run_all(*map(anext, ranges))
-            await run_concurrently(list_range, range(len(ranges)))
-            return _describe_objects(entries)
+            await run_concurrently(list_range, range(len(ranges)), len(ranges))
+            return objects
         return await self.list_objects(prefix)
 
     async def list_names(self, prefix: str) -> list[str]:
@@ -427,13 +436,19 @@ class S3Client(FsspecClient):
         pages = self._iterate_pages(prefix, **options)
         return {name: item async for page in pages for name, item in page.items()}
 
-    async def _iterate_pages(self, prefix: str, **options: Any) -> AsyncIterator[dict[str, Any]]:
+    async def _iterate_pages(
+        self, prefix: str, page_lengths: Iterator[int] | None = None, **options: Any
+    ) -> AsyncIterator[dict[str, Any]]:
         """Yield the entries of each page, by their names relative to prefix."""
         bucket, root, _ = self.store.fs.split_path(self._get_path(prefix))
         file_system, root = await _connect_file_system(self.store.fs), root and root + "/"
         options = {"Bucket": bucket, "Prefix": root, **file_system.req_kw, **options}
         old_markers = set[Hashable]()
+        events = (await file_system.get_s3(bucket)).meta.events
+        events.register("before-parse.s3.ListObjectsV2", parse_listed_objects, unique_id="reorder-listing")
         while True:
+            if page_lengths is not None:
+                options["MaxKeys"] = next(page_lengths)
             page = await file_system._call_s3("list_objects_v2", **options)
             items = (*page.get("Contents", ()), *page.get("CommonPrefixes", ()))
             yield {(item.get("Key") or item["Prefix"]).removeprefix(root): item for item in items}
@@ -656,17 +671,8 @@ async def _connect_file_system(file_system: Any) -> Any:
     await wide_system.set_session()
     if "session" not in file_system.storage_options:
         parser_factory = wide_system.session.get_component("response_parser_factory")
-        parser_factory.set_parser_defaults(timestamp_parser=_parse_timestamp)
+        parser_factory.set_parser_defaults(timestamp_parser=parse_timestamp)
     return wide_system
-
-
-def _parse_timestamp(value: Any) -> Any:
-    """botocore's parser, which accepts any format, takes two thirds of the time of a listing."""
-    for parse in (datetime.fromisoformat, parsedate_to_datetime):
-        with suppress(AttributeError, TypeError, ValueError):
-            if (timestamp := parse(value)).tzinfo is not None:
-                return timestamp
-    return import_module("botocore.utils").parse_timestamp(value)
 
 
 def _get_wide_options(file_system: Any) -> dict[str, Any]:

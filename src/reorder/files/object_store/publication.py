@@ -7,23 +7,32 @@
    expire, so they come first and only create objects. If one is gone, they are undone and the plan aborts.
 4. The decision is marked as applied and the staged objects are removed. Then the lock is released.
 
-A client that resumes after step 4 changes nothing: the source of each copy is gone, and an upload completes
-only once. See late_changes for the requests that a service cannot refuse. Another is the deletion of a later
-writer's lock, so each lock has a copy under a key that is never reused, its claim, which excludes others too.
+A client or a task that resumes after step 4 changes nothing: the source of each copy is gone, and an upload
+completes only once. See late_changes for the requests that a service cannot refuse. Another is the deletion
+of a later writer's lock, so each lock has a copy under a key that is never reused, its claim, which excludes
+others too.
 """
 
 import asyncio
 import time
 from collections.abc import Collection, Mapping
 from contextlib import suppress
+from functools import partial
 from http import HTTPStatus
 from itertools import groupby
-from typing import Literal
+from typing import Any, Literal
 
 import xxhash
 from msgspec import Struct, field, json
 
 from reorder.files.locations import join_key
+from reorder.files.object_store.bulk_requests import (
+    BatchSender,
+    Delegate,
+    delete_batch,
+    publish_batch,
+    read_version_batch,
+)
 from reorder.files.object_store.clients import make_client
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_all, run_concurrently, wait_for
 from reorder.files.object_store.late_changes import Announcement, announce_changes
@@ -142,19 +151,29 @@ async def acquire_lock(client: StoreClient, lock: Lock) -> bool:
     return bool(holder == data)
 
 
+async def _delegate_nothing(send_requests: BatchSender, arguments: Mapping[str, Any]) -> dict[str, Any]:
+    return {}
+
+
 async def settle_publication(
-    client: StoreClient, lock: Lock, proposal: Plan, runner_name: str, final_keys: Collection[str] = ()
+    client: StoreClient,
+    lock: Lock,
+    proposal: Plan,
+    runner_name: str,
+    final_keys: Collection[str] = (),
+    delegate: Delegate = _delegate_nothing,
 ) -> bool:
     """Propose a decision, apply the one that wins, and release lock. Return whether an update was applied.
 
     runner_name is a new owner name of the calling thread. Only the owner of lock passes final_keys, which are
     removed with the lock of an applied update.
     """
-    plan = json.decode(await client.create_or_read(lock.decision_key, json.encode(proposal)), type=Plan)
+    decision = await client.create_or_read(lock.decision_key, data := json.encode(proposal))
+    plan = proposal if decision == data else json.decode(decision, type=Plan)
     if lock.steps and lock not in await read_locks(client):
         # Any client may commit a plan of format 1, also after it has been applied and removed.
         return False
-    run = _PlanRun(client, lock, plan, runner_name)
+    run = _PlanRun(client, lock, plan, runner_name, delegate)
     if plan.state == "committed":
         plan = await run.apply_plan(is_recovery=not final_keys)
     if plan.state == "aborted" or not final_keys:
@@ -188,8 +207,11 @@ class _LostStagingError(Exception):
 
 
 class _PlanRun:
-    def __init__(self, client: StoreClient, lock: Lock, plan: Plan, runner_name: str) -> None:
+    def __init__(
+        self, client: StoreClient, lock: Lock, plan: Plan, runner_name: str, delegate: Delegate
+    ) -> None:
         self._client = client
+        self._delegate = delegate
         self._lock = lock
         self._plan = plan
         self._runner_name = runner_name
@@ -197,11 +219,17 @@ class _PlanRun:
         self._stored_lock: tuple[bytes | None, str | None] | None = None
         """The result of _remove_staged_objects, if that has succeeded."""
 
+    async def _delegate_deletions(self, keys: list[str]) -> list[str]:
+        """Return the keys that remain. All must be below the prefix of the attempt."""
+        deleted_keys = await self._delegate(partial(delete_batch, self._client), dict.fromkeys(keys))
+        return [key for key in keys if key not in deleted_keys]
+
     async def _remove_staged_objects(self) -> tuple[bytes | None, str | None]:
         """Return the contents and the version of LOCK_KEY."""
         client, lock, plan = self._client, self._lock, self._plan
         names = await client.list_objects(lock.staged_prefix) if plan.state == "applied" else plan.copied
-        keys = [*(join_key(lock.staged_prefix, name) for name in names), *self._announcement_keys]
+        keys = await self._delegate_deletions([join_key(lock.staged_prefix, name) for name in names])
+        keys += self._announcement_keys
         _, (data, version) = await run_all(
             client.delete_objects(keys), client.read_with_version(LOCK_KEY, None)
         )
@@ -210,6 +238,11 @@ class _PlanRun:
     async def release_lock(self, final_keys: Collection[str] = ()) -> None:
         client, lock = self._client, self._lock
         stored_lock, self._stored_lock = self._stored_lock, None
+        if final_keys:
+            other_keys = await self._delegate_deletions(
+                [key for key in final_keys if key != lock.decision_key]
+            )
+            final_keys = [*other_keys, lock.decision_key]
         data, version = stored_lock or await self._remove_staged_objects()
         requests = [client.delete_objects([lock.claim_key, *final_keys])]
         if _decode_lock(client, data) == lock:
@@ -319,7 +352,9 @@ class _PlanRun:
         await self._publish_keys(first_keys)
         if plan.verifies_uploads:
             uploaded_keys = first_keys.intersection(plan.uploads)
-            if hidden_keys := uploaded_keys.difference(await read_versions(client, uploaded_keys)):
+            if hidden_keys := uploaded_keys.difference(
+                await read_versions(client, uploaded_keys, self._delegate)
+            ):
                 raise _LostStagingError(min(hidden_keys))
         for keys in _group_by_rank(plan.invalidated, reverse=True):
             await run_concurrently(self._invalidate_key, keys, MAX_CONCURRENT_COPIES)
@@ -336,7 +371,16 @@ class _PlanRun:
         )
 
     async def _publish_keys(self, keys: Collection[str]) -> None:
-        uploads = {key: self._plan.uploads[key] for key in keys if key in self._plan.uploads}
+        plan, sources = self._plan, dict[str, Upload | str]()
+        large_keys = set(plan.large_keys)
+        for key in keys:
+            if key in plan.uploads:
+                sources[key] = plan.uploads[key]
+            elif self._client.has_server_copies and key not in large_keys:  # No other copy can be revoked.
+                sources[key] = join_key(self._lock.staged_prefix, key)
+        published_keys = await self._delegate(partial(publish_batch, self._client), sources)
+        keys = [key for key in keys if key not in published_keys]
+        uploads = {key: plan.uploads[key] for key in keys if key in plan.uploads}
         await run_all(
             self._client.complete_uploads(uploads, self._publish_key),
             run_concurrently(
@@ -436,17 +480,12 @@ def _group_by_rank(
 
 
 async def read_versions(
-    client: StoreClient, keys: Collection[str], limit: int = MAX_CONCURRENT_COPIES
+    client: StoreClient, keys: Collection[str], delegate: Delegate = _delegate_nothing
 ) -> dict[str, str]:
     """Omit the keys that are absent."""
-    versions = {}
-
-    async def read_version(key: str) -> None:
-        with suppress(FileNotFoundError):
-            versions[key] = await client.read_version(key)
-
-    await run_concurrently(read_version, keys, limit)
-    return versions
+    versions = await delegate(partial(read_version_batch, client), dict.fromkeys(keys))
+    await read_version_batch(client, [key for key in keys if key not in versions], versions)
+    return {key: version for key, version in versions.items() if version is not None}
 
 
 async def _convert_steps(client: StoreClient, steps: Mapping[str, list[str]]) -> Plan:

@@ -29,6 +29,7 @@ from reorder.files.object_store.event_loop import (
     wait_for_all,
 )
 from reorder.files.object_store.http_versions import HttpVersions, record_http_versions
+from reorder.files.object_store.key_ranges import split_chunk_grid
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient
 from reorder.files.posix.fingerprints import FileFingerprint, combine_clock_waits, take_fingerprint
 from reorder.files.zarr_layout import ZarrLayout, count_cells
@@ -38,14 +39,6 @@ from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.source_io import read_counter
 
 MAX_BYTES_IN_FLIGHT = 128 << 20
-MIN_SPLIT_FILE_COUNT = 4000
-"""An array with fewer files is listed sequentially, which can begin before its metadata is known."""
-
-_MAX_RANGE_COUNT = 16
-_SAMPLE_COUNT = 256
-"""The number of random names per range, from which its boundaries are estimated."""
-_RANGE_FILE_COUNT = 800
-"""Such a range ends within its first page of 1,000 objects."""
 
 
 class StoredObject:
@@ -303,17 +296,6 @@ def _make_version_table(objects: Mapping[str, ObjectInfo]) -> NDArray[np.uint64]
     return table[table[:, 0].argsort()].T.copy()
 
 
-def _choose_boundaries(layout: ZarrLayout) -> list[str]:
-    """Return sorted names that divide the files of an array into ranges of about equal size."""
-    counts = count_cells(layout.shape, layout.file_shape)
-    if (file_count := prod(counts)) < MIN_SPLIT_FILE_COUNT:
-        return []
-    range_count = min(_MAX_RANGE_COUNT, 1 + file_count // _RANGE_FILE_COUNT)
-    positions = np.random.default_rng(0).integers(counts, size=(_SAMPLE_COUNT * range_count, len(counts)))
-    names = sorted(layout.key_format.format(*position) for position in positions.tolist())
-    return names[_SAMPLE_COUNT::_SAMPLE_COUNT]
-
-
 def take_object_snapshot(
     client: StoreClient,
     prefix: str,
@@ -342,13 +324,13 @@ def take_object_snapshot(
         pins = None if all(url.startswith("file://") for url in urls) else Pins(f"{path}/")
         return ObjectSnapshot(client, prefix, path, None, concurrency, metadata_name, identity, pins=pins)
     objects: dict[str, ObjectInfo] = {}
-    boundaries = _choose_boundaries(layout) if client.has_range_listings else []
-    if boundaries and listing:
+    key_ranges = split_chunk_grid(layout.key_format, count_cells(layout.shape, layout.file_shape))
+    if listing and key_ranges.boundaries and client.has_range_listings:
         listing.discard_objects()
     with suppress(NotImplementedError, PermissionError):
         objects = (listing and listing.wait_for_objects()) or {}
         if metadata_name not in objects and client.store.supports_listing:
-            objects = wait_for(client.list_key_ranges(prefix, boundaries))
+            objects = wait_for(client.list_key_ranges(prefix, key_ranges))
     read_metadata = partial(_read_metadata, client, prefix, metadata_name)
     if opening_time is not None:
         _invalidate_later_chunks(objects, opening_time, layout, read_metadata)

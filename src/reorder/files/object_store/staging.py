@@ -3,29 +3,32 @@
 import asyncio
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable, Collection, Hashable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Hashable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import count
-from typing import Any
+from typing import Any, TypeVar
 
 from msgspec import json
 from msgspec.structs import replace
 from zarr.core.buffer import Buffer
 from zarr.storage import StorePath, WrapperStore
 
-from reorder.driver.frontend.session import get_session
+from reorder.driver.frontend.session import Session, get_session
 from reorder.errors import ClusterError, WriteConflictError
 from reorder.files.chunk_files import FileWriter, add_commit_note, check_versions, make_conflict_error
 from reorder.files.locations import join_key
-from reorder.files.object_store import late_changes, publication
+from reorder.files.object_store import late_changes, publication, request_tasks
+from reorder.files.object_store.bulk_requests import BatchSender
 from reorder.files.object_store.event_loop import (
+    WaitingThread,
     run_all,
     run_concurrently,
     wait_for,
     wait_for_all,
     wait_for_both,
 )
+from reorder.files.object_store.key_ranges import split_names
 from reorder.files.object_store.nested_locks import (
     list_inner_clients,
     list_outer_clients,
@@ -46,6 +49,8 @@ from reorder.files.zarr_keys import (
 )
 from reorder.primitives.contexts import contextmanager
 
+Result = TypeVar("Result")
+
 _MARKER_NAME = "active"
 """Is removed before the other objects of an attempt, so that its owner never publishes a part of them."""
 
@@ -58,7 +63,7 @@ _CONFIRMATION_DELAY_SECONDS = 0.01
 """Lets the requests for the lock be sent first, because signing one for each upload blocks the event loop."""
 
 _checked_services: deque[Hashable] = deque(maxlen=16)
-"""The service keys of the last stores that were found to check conditional writes."""
+"""The service keys of the last buckets that were found to check conditional writes."""
 
 
 class OutrankedUploadError(WriteConflictError):
@@ -97,6 +102,8 @@ class ObjectStagingArea:
         """Of the objects below the replaced prefixes."""
         self.replaced_keys: Collection[str] = ()
         """If may_hide_old_objects, set before publish: all keys that the replaced nodes can have."""
+        self.session: Session | None = None
+        """If set before publish, its tasks send the requests of a large plan."""
         self._parent_keys: list[str] = []
         self._is_applied = False
         self._retry_counts = count()
@@ -196,22 +203,18 @@ class ObjectStagingArea:
             _checked_services.append(service_key)
 
     async def _check_conditional_writes(self) -> None:
-        """Create the marker, and raise if the service overwrites it despite the condition."""
+        """Create the marker, and raise if the service overwrites it despite the condition.
+
+        The creations are sequential, because SeaweedFS delays concurrent writes of one key by seconds.
+        """
         client = self._client
-
-        async def is_creation_refused() -> bool:
-            try:
-                await client.create_object(self._marker_key, PLACEHOLDER)
-            except PermissionError:
-                raise
-            except OSError as error:
-                return isinstance(error, FileExistsError)
-            return False
-
-        # A service that checks the condition normally refuses one of two concurrent creations.
-        if any(await run_all(is_creation_refused(), is_creation_refused())):
-            return
         await client.create_or_read(self._marker_key, PLACEHOLDER)
+        try:
+            await client.create_object(self._marker_key, b"overwritten")
+        except FileExistsError:
+            return
+        except OSError:
+            pass  # The next request repeats it, and retries after an error.
         if await client.create_or_read(self._marker_key, b"overwritten") != PLACEHOLDER:
             raise NotImplementedError(
                 f"the service of {client.get_url()} ignores conditional writes (If-None-Match), without "
@@ -231,7 +234,7 @@ class ObjectStagingArea:
         for retry_count in self._retry_counts:
             self._lock = replace(self._lock, retry_count=retry_count)
             lock_and_plan = partial(self._lock_and_plan, replaced, validate, reports, uploads)
-            result, has_uploads = wait_for_both(lock_and_plan, self._confirm_uploads(uploads))
+            result, has_uploads = wait_for_both(lock_and_plan, self._confirm_uploads(uploads, retry_count))
             objects, plan = result
             if not has_uploads:
                 raise self._make_staging_error()
@@ -247,7 +250,11 @@ class ObjectStagingArea:
                 return
             wait_for_each_publication(self._outer_clients)
 
-    async def _confirm_uploads(self, uploads: dict[str, Upload]) -> bool:
+    async def _confirm_uploads(self, uploads: dict[str, Upload], retry_count: int) -> bool:
+        """A plan that has lost an upload is undone, and until then no reader sees a new store."""
+        is_large = len(uploads) >= request_tasks.MIN_KEY_COUNT
+        if is_large and self.is_empty and not retry_count and _get_epoch() == self._initial_epoch:
+            return True
         await asyncio.sleep(_CONFIRMATION_DELAY_SECONDS)
         return await self._client.confirm_uploads(uploads, self._other_uploads)
 
@@ -265,12 +272,29 @@ class ObjectStagingArea:
                 self._other_uploads.items(),
             )
 
+    def _wait_with_tasks(
+        self, send_requests: Callable[..., Coroutine[Any, Any, Result]], key_count: int
+    ) -> Result:
+        """send_requests accepts a Delegate, whose launches must be made in this thread."""
+        if key_count < request_tasks.MIN_KEY_COUNT:
+            return wait_for(send_requests())
+        thread = WaitingThread()
+
+        async def delegate(send_batch: BatchSender, arguments: Mapping[str, Any]) -> dict[str, Any]:
+            return await thread.call_function(
+                partial(request_tasks.send_in_tasks, self.session, send_batch, arguments)
+            )
+
+        return thread.wait_for(send_requests(delegate))
+
     def _settle_publication(self, plan: Plan, final_keys: Collection[str]) -> bool:
         """Return whether plan was applied. After an error the caller would repeat an applied append."""
         client, runner_name = self._client, make_owner_name()
         try:
-            settlement = publication.settle_publication(client, self._lock, plan, runner_name, final_keys)
-            self._is_applied = wait_for(settlement)
+            settlement = partial(
+                publication.settle_publication, client, self._lock, plan, runner_name, final_keys
+            )
+            self._is_applied = self._wait_with_tasks(settlement, len(plan.overwritten))
         except Exception as error:
             with suppress(Exception):
                 publication.settle_for_owner(client, self._lock)
@@ -305,12 +329,17 @@ class ObjectStagingArea:
             if other_client in self._outer_clients:
                 return {}, Plan("aborted")
             publication.wait_for_publication(other_client)
+        expected_keys = {*self._client_keys, *(key for report in reports for key in report.copied)}
+        key_ranges = split_names(
+            [f"staged/{key}" for key in expected_keys]
+            + [key.removeprefix(f"{self._prefix}/") for report in reports for key in report.manifest_keys]
+        )
         while True:
             client.invalidate_cache()
             _, (objects, marker, old_versions, claims, announcements) = wait_for_both(
                 validate,
                 run_all(
-                    client.list_objects(self._prefix),
+                    client.list_key_ranges(self._prefix, key_ranges),
                     client.read_object(self._marker_key),
                     self._list_replaced(replaced),
                     publication.read_other_claims(client, self._lock),
@@ -325,7 +354,6 @@ class ObjectStagingArea:
             for name, info in objects.items()
             if name.startswith("staged/")
         }
-        expected_keys = {*self._client_keys, *(key for report in reports for key in report.copied)}
         if marker is None or _MARKER_NAME not in objects or expected_keys - sizes.keys():
             raise self._make_staging_error()
         # A listing may omit an object that still exists.
@@ -340,7 +368,9 @@ class ObjectStagingArea:
         unlisted_keys = [
             key for key in removals | written if not any(is_at_or_below(key, prefix) for prefix in replaced)
         ]
-        versions = old_versions | wait_for(publication.read_versions(client, unlisted_keys))
+        versions = old_versions | self._wait_with_tasks(
+            partial(publication.read_versions, client, unlisted_keys), len(unlisted_keys)
+        )
         if created_keys := uploads.keys() & versions:
             publication.settle_for_owner(client, self._lock)
             raise OutrankedUploadError(*make_conflict_error(client.get_url(min(created_keys))).args)
@@ -372,8 +402,10 @@ class ObjectStagingArea:
         client, versions = self._client, dict[str, str]()
         for prefix in replaced:
             keys = [] if self.is_empty else [join_key(prefix, name) for name in NODE_METADATA_NAMES]
+            root = prefix and f"{prefix}/"
+            names = [key.removeprefix(root) for key in self.initial_versions if key.startswith(root)]
             objects, metadata = await asyncio.gather(
-                client.list_objects(prefix), publication.read_versions(client, keys)
+                client.list_key_ranges(prefix, split_names(names)), publication.read_versions(client, keys)
             )
             versions.update(self._get_listed_versions(prefix, objects, metadata))
         return versions

@@ -17,6 +17,7 @@ from reorder.files.backend_source import ReaderIdentity, identify_reader
 from reorder.files.http_requests import FileSample
 from reorder.files.locations import join_key
 from reorder.files.object_store.event_loop import run_all, run_concurrently, wait_for
+from reorder.files.object_store.key_ranges import KeyRanges
 from reorder.files.zarr_keys import NODE_METADATA_NAMES, is_foreign_entry
 from reorder.primitives import block_store
 from reorder.primitives.public_pickles import remove_credentials
@@ -56,8 +57,11 @@ class NodeContents(NamedTuple):
 
 
 def make_object_info(fields: Any, modification_time: float | None = None) -> ObjectInfo:
-    version = next((str(fields[name]).strip('"') for name in _VERSION_FIELDS if fields.get(name)), "")
-    return ObjectInfo(fields.get("size", fields.get("Size")), version, modification_time)
+    size = fields.get("size", fields.get("Size"))
+    for name in _VERSION_FIELDS:
+        if version := fields.get(name):
+            return ObjectInfo(size, str(version).strip('"'), modification_time)
+    return ObjectInfo(size, "", modification_time)
 
 
 class StoreClient:
@@ -70,7 +74,7 @@ class StoreClient:
     has_validator_versions = False
     """Whether a version from read_with_version is an encoded Validator."""
     has_range_listings = False
-    """Whether list_key_ranges uses its boundaries."""
+    """Whether list_key_ranges uses its ranges."""
     has_server_copies = False
     """Whether copy_object is one request, which fails once its source is gone."""
     has_unique_versions = False
@@ -95,7 +99,7 @@ class StoreClient:
         return join_key(f"{type(self.store).__name__.lower()}://{self._get_root()}", key)
 
     def get_service_key(self) -> Hashable | None:
-        """Return a key that identifies the endpoint, the credentials and the store, if those are known."""
+        """Return a key that identifies the endpoint, the credentials and the bucket, if those are known."""
         return None
 
     def _get_root(self) -> str:
@@ -163,8 +167,8 @@ class StoreClient:
             key.removeprefix(prefix): ObjectInfo(None, "") async for key in self.store.list_prefix(prefix)
         }
 
-    async def list_key_ranges(self, prefix: str, boundaries: Sequence[str]) -> dict[str, ObjectInfo]:
-        """Like list_objects, with concurrent requests for the ranges between the names in boundaries."""
+    async def list_key_ranges(self, prefix: str, key_ranges: KeyRanges) -> dict[str, ObjectInfo]:
+        """Like list_objects, with concurrent requests for key_ranges if the service has them."""
         return await self.list_objects(prefix)
 
     async def list_names(self, prefix: str) -> list[str]:

@@ -1,0 +1,111 @@
+"""Has tasks send the many small requests of a publication, so that their rate is not that of one process.
+
+This is optional: the caller sends each request that no task has confirmed. A task can run twice, or after the
+publication has ended, so only a request that is harmless then may be passed here.
+See journal/decisions/requests-in-tasks.md.
+"""
+
+import io
+import pickle
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.driver.frontend.atomic import call_with_lock
+from reorder.driver.frontend.faults import FaultHistory
+from reorder.driver.frontend.result_collection import collect_results
+from reorder.driver.frontend.session import Session
+from reorder.driver.launch import Launch
+from reorder.errors import ClusterError
+from reorder.files.object_store.bulk_requests import BatchSender
+from reorder.files.object_store.event_loop import run_all, wait_for
+from reorder.primitives.execution import send_result
+from reorder.primitives.payload import pack_object
+from reorder.primitives.stage import AxisMap, Operand
+from reorder.protocol.grid import encode_chunks
+
+MIN_BATCH_LENGTH = 128
+"""One process has so many requests in flight."""
+MIN_KEY_COUNT = 4 * MIN_BATCH_LENGTH
+"""For fewer keys, a launch takes about as long as it saves."""
+MAX_LAUNCH_KEY_COUNT = 16_384
+"""Bounds the requests that are repeated after a node's loss or a timeout."""
+LAUNCH_TIMEOUT_SECONDS = 60.0
+
+_MAX_BATCH_COUNT = 32
+"""Bounds the requests in flight."""
+_SESSION_LOCK_TIMEOUT_SECONDS = 1.0
+
+
+def _send_batch(send_requests: BatchSender, data: NDArray[np.uint8]) -> None:
+    """data holds the pickle of each batch of the task."""
+    arguments, results, stream = dict[str, Any](), dict[str, Any](), io.BytesIO(data.tobytes())
+    while stream.tell() < data.size:
+        arguments.update(pickle.load(stream))
+    with suppress(Exception):  # The error recurs in the client, unless it is transient.
+        wait_for(run_all(send_requests(arguments, results)))
+    send_result(pickle.dumps(results))
+
+
+class _LaunchTimeout:
+    """A WaitObserver. The client needs no node to finish a publication, so it limits its wait."""
+
+    def __init__(self, session: Session) -> None:
+        self._channel = session.channel
+
+    def update(self, waited_seconds: float) -> None:
+        if waited_seconds > LAUNCH_TIMEOUT_SECONDS:
+            self._channel.cancel_launches(ClusterError(reason := "the client sends the remaining requests"))
+            self._channel.abandon_stalled_work(reason)  # The launch may have finished, and wait to commit.
+
+    def finish(self) -> None:
+        pass
+
+
+def _launch_batches(
+    session: Session, send_requests: BatchSender, items: list[tuple[str, Any]], results: dict[str, Any]
+) -> None:
+    """Hold the lock of session. An error is hidden, so it must not roll back a launch of the program."""
+    is_busy = session.inspect_core(lambda core: core.has_uncommitted_launches or core.failure is not None)
+    if is_busy or session.queue.has_uncommitted_launches():
+        return
+    count = max(
+        1, min(_MAX_BATCH_COUNT, session.cluster_shape.executor_count, len(items) // MIN_BATCH_LENGTH)
+    )
+    batches = [pickle.dumps(dict(items[index::count])) for index in range(count)]
+    chunks = encode_chunks(map(len, batches))
+
+    def run_launch(begin_launch: Callable[..., Launch]) -> None:
+        with begin_launch() as launch:
+            stored = launch.upload(np.frombuffer(b"".join(batches), np.uint8), (chunks,))
+            operands = [Operand(stored, (AxisMap(0, chunks),))]
+            loop = launch.plan_loop((((1, count),),), operands, per_tile=True)
+            kernel = pack_object(partial(_send_batch, send_requests))
+            launch.add_stage(loop, kernel, operands, ())
+
+    with session.waiter.isolate_errors(FaultHistory(session)):
+        session.waiter.observer = _LaunchTimeout(session)
+        for data in collect_results(session, "to_zarr", run_launch, is_staging=True):
+            results.update(pickle.loads(data))
+
+
+def send_in_tasks(
+    session: Session | None, send_requests: BatchSender, arguments: Mapping[str, Any]
+) -> dict[str, Any]:
+    """Return the results of the keys of arguments that tasks have finished. Call it in the user's thread."""
+    results: dict[str, Any] = {}
+    if session is None or len(arguments) < MIN_KEY_COUNT:
+        return results
+    items, launch_count = list(arguments.items()), -(-len(arguments) // MAX_LAUNCH_KEY_COUNT)
+    with suppress(Exception):  # A lasting failure of the cluster is raised by the next call that needs it.
+        for index in range(launch_count):
+            result_count = len(results)
+            launch = partial(_launch_batches, session, send_requests, items[index::launch_count], results)
+            call_with_lock(session.lock, _SESSION_LOCK_TIMEOUT_SECONDS, launch)
+            if len(results) == result_count:
+                break
+    return results
