@@ -53,15 +53,27 @@ def start_s3_server(
                     "benchmarks.harness.delay_proxy", latency_seconds, port, connection_rate
                 )
                 port = stack.enter_context(proxy)
-        os.environ.update(
-            AWS_ENDPOINT_URL=f"http://127.0.0.1:{port}",
-            AWS_ACCESS_KEY_ID="benchmark",
-            AWS_SECRET_ACCESS_KEY="benchmark",
-            AWS_DEFAULT_REGION="us-east-1",
-            AWS_EC2_METADATA_DISABLED="true",
-        )
+        _set_environment(port)
         (file_system := fsspec.filesystem("s3", use_listings_cache=False)).mkdir(BUCKET_URL)
         yield file_system
+
+
+@contextmanager
+def start_s3_model(latency_seconds: float) -> Iterator[None]:
+    """Like start_s3_server, with the server of s3_model."""
+    with _start_server_module("benchmarks.harness.s3_model", latency_seconds) as port:
+        _set_environment(port)
+        yield
+
+
+def _set_environment(port: int) -> None:
+    os.environ.update(
+        AWS_ENDPOINT_URL=f"http://127.0.0.1:{port}",
+        AWS_ACCESS_KEY_ID="benchmark",
+        AWS_SECRET_ACCESS_KEY="benchmark",
+        AWS_DEFAULT_REGION="us-east-1",
+        AWS_EC2_METADATA_DISABLED="true",
+    )
 
 
 @contextmanager

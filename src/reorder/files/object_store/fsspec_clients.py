@@ -445,7 +445,7 @@ class S3Client(FsspecClient):
         options = {"Bucket": bucket, "Prefix": root, **file_system.req_kw, **options}
         old_markers = set[Hashable]()
         events = (await file_system.get_s3(bucket)).meta.events
-        events.register("before-parse.s3.ListObjectsV2", parse_listed_objects, unique_id="reorder-listing")
+        events.register_first("before-parse.s3.*", parse_listed_objects, unique_id="reorder-listing")
         while True:
             if page_lengths is not None:
                 options["MaxKeys"] = next(page_lengths)

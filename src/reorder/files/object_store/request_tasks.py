@@ -67,16 +67,18 @@ class _LaunchTimeout:
 
 
 def _launch_batches(
-    session: Session, send_requests: BatchSender, items: list[tuple[str, Any]], results: dict[str, Any]
+    session: Session,
+    send_requests: BatchSender,
+    keys: list[str],
+    arguments: Mapping[str, Any],
+    results: dict[str, Any],
 ) -> None:
     """Hold the lock of session. An error is hidden, so it must not roll back a launch of the program."""
     is_busy = session.inspect_core(lambda core: core.has_uncommitted_launches or core.failure is not None)
     if is_busy or session.queue.has_uncommitted_launches():
         return
-    count = max(
-        1, min(_MAX_BATCH_COUNT, session.cluster_shape.executor_count, len(items) // MIN_BATCH_LENGTH)
-    )
-    batches = [pickle.dumps(dict(items[index::count])) for index in range(count)]
+    count = max(1, min(_MAX_BATCH_COUNT, session.cluster_shape.executor_count, len(keys) // MIN_BATCH_LENGTH))
+    batches = [pickle.dumps({key: arguments[key] for key in keys[index::count]}) for index in range(count)]
     chunks = encode_chunks(map(len, batches))
 
     def run_launch(begin_launch: Callable[..., Launch]) -> None:
@@ -100,11 +102,13 @@ def send_in_tasks(
     results: dict[str, Any] = {}
     if session is None or len(arguments) < MIN_KEY_COUNT:
         return results
-    items, launch_count = list(arguments.items()), -(-len(arguments) // MAX_LAUNCH_KEY_COUNT)
+    keys, launch_count = list(arguments), -(-len(arguments) // MAX_LAUNCH_KEY_COUNT)
     with suppress(Exception):  # A lasting failure of the cluster is raised by the next call that needs it.
         for index in range(launch_count):
             result_count = len(results)
-            launch = partial(_launch_batches, session, send_requests, items[index::launch_count], results)
+            launch = partial(
+                _launch_batches, session, send_requests, keys[index::launch_count], arguments, results
+            )
             call_with_lock(session.lock, _SESSION_LOCK_TIMEOUT_SECONDS, launch)
             if len(results) == result_count:
                 break

@@ -21,13 +21,14 @@ def parse_timestamp(value: Any) -> Any:
 
 
 def parse_listed_objects(
-    response_dict: dict[str, Any], customized_response_dict: dict[str, Any], **_: Any
+    operation_model: Any, response_dict: dict[str, Any], customized_response_dict: dict[str, Any], **_: Any
 ) -> None:
     """Handle the event before-parse of ListObjectsV2: parse Contents, and leave the rest to botocore.
 
+    Register it before botocore's own handler, which parses the whole body to look for an error.
     botocore also gets a response that is malformed, or that lacks a field of an object.
     """
-    if response_dict["status_code"] != HTTPStatus.OK:
+    if operation_model.name != "ListObjectsV2" or response_dict["status_code"] != HTTPStatus.OK:
         return
     with suppress(ElementTree.ParseError, TypeError, ValueError):
         root = ElementTree.fromstring(response_dict["body"])

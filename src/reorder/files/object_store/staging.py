@@ -3,13 +3,22 @@
 import asyncio
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable, Collection, Coroutine, Hashable, Iterator, Mapping, Sequence
+from collections.abc import (
+    Awaitable,
+    Callable,
+    Collection,
+    Coroutine,
+    Hashable,
+    Iterable,
+    Iterator,
+    Mapping,
+    Sequence,
+)
 from contextlib import suppress
 from functools import partial
 from itertools import count
 from typing import Any, TypeVar
 
-from msgspec import json
 from msgspec.structs import replace
 from zarr.core.buffer import Buffer
 from zarr.storage import StorePath, WrapperStore
@@ -38,7 +47,13 @@ from reorder.files.object_store.nested_locks import (
 from reorder.files.object_store.publication import LOCK_FORMAT, PLACEHOLDER, Lock, Plan
 from reorder.files.object_store.snapshots import PrefetchedListing
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient, Upload
-from reorder.files.object_store.writers import CopyWriter, UploadWriter, WriteReport, abort_uploads
+from reorder.files.object_store.writers import (
+    CopyWriter,
+    UploadWriter,
+    WriteReport,
+    abort_uploads,
+    merge_reports,
+)
 from reorder.files.owners import STAGING_IDLE_TIMEOUT, has_owner_ended, make_owner_name
 from reorder.files.zarr_keys import (
     NODE_METADATA_NAMES,
@@ -136,7 +151,7 @@ class ObjectStagingArea:
             metadata_keys = [key for key in keys if self.initial_values[key] is not None]
             versions = self._get_listed_versions(prefix, objects, metadata_keys)
         else:
-            versions = await self._list_replaced([prefix])
+            _, versions = await self._list_replaced(prefix)
         self.initial_versions = versions | self.initial_versions
 
     def create_writer(self, prefix: str) -> FileWriter:
@@ -228,12 +243,11 @@ class ObjectStagingArea:
     def publish(
         self, replaced: Collection[str], validate: Callable[[], None], task_results: Sequence[str]
     ) -> None:
-        reports = [json.decode(text, type=WriteReport) for text in task_results]
-        uploads = {key: upload for report in reports for key, upload in report.uploads.items()}
-        used_keys = {key for report in reports for key in report.manifest_keys}
+        report = merge_reports(task_results)
+        uploads, used_keys = report.uploads, set(report.manifest_keys)
         for retry_count in self._retry_counts:
             self._lock = replace(self._lock, retry_count=retry_count)
-            lock_and_plan = partial(self._lock_and_plan, replaced, validate, reports, uploads)
+            lock_and_plan = partial(self._lock_and_plan, replaced, validate, report)
             result, has_uploads = wait_for_both(lock_and_plan, self._confirm_uploads(uploads, retry_count))
             objects, plan = result
             if not has_uploads:
@@ -316,11 +330,10 @@ class ObjectStagingArea:
         self,
         replaced: Collection[str],
         validate: Callable[[], None],
-        reports: Sequence[WriteReport],
-        uploads: dict[str, Upload],
+        report: WriteReport,
     ) -> tuple[dict[str, ObjectInfo], Plan]:
         """Confirm that the staged objects exist. Also return all objects of this attempt."""
-        client = self._client
+        client, uploads = self._client, report.uploads
         while not wait_for(publication.acquire_lock(client, self._lock)):
             publication.wait_for_publication(client)
         # Each writer takes its lock before it looks for the other's, and the inner one yields.
@@ -329,19 +342,16 @@ class ObjectStagingArea:
             if other_client in self._outer_clients:
                 return {}, Plan("aborted")
             publication.wait_for_publication(other_client)
-        expected_keys = {*self._client_keys, *(key for report in reports for key in report.copied)}
-        key_ranges = split_names(
-            [f"staged/{key}" for key in expected_keys]
-            + [key.removeprefix(f"{self._prefix}/") for report in reports for key in report.manifest_keys]
-        )
+        expected_keys = {*self._client_keys, *report.copied}
+        own_keys = [join_key(self.staged.path, key) for key in expected_keys]
+        own_keys += report.manifest_keys
         while True:
             client.invalidate_cache()
-            _, (objects, marker, old_versions, claims, announcements) = wait_for_both(
+            _, ((objects, old_versions), marker, claims, announcements) = wait_for_both(
                 validate,
                 run_all(
-                    client.list_key_ranges(self._prefix, key_ranges),
+                    self._list_objects(replaced, own_keys),
                     client.read_object(self._marker_key),
-                    self._list_replaced(replaced),
                     publication.read_other_claims(client, self._lock),
                     late_changes.read_announcements(client),
                 ),
@@ -362,7 +372,7 @@ class ObjectStagingArea:
         )
         check_versions(self.initial_versions, old_versions, client.get_url)
         removals = {key for key, size in sizes.items() if size == 0}
-        removals.update(key for report in reports for key in report.removed)
+        removals.update(report.removed)
         written = (sizes.keys() - removals) | uploads.keys()
         late_changes.wait_for_announced_changes(client, announcements, written, removals, replaced)
         unlisted_keys = [
@@ -397,18 +407,35 @@ class ObjectStagingArea:
             "the write was discarded"
         )
 
-    async def _list_replaced(self, replaced: Collection[str]) -> dict[str, str]:
-        """Return the version of each object. An object that the listing omitted would outlast the write."""
-        client, versions = self._client, dict[str, str]()
-        for prefix in replaced:
-            keys = [] if self.is_empty else [join_key(prefix, name) for name in NODE_METADATA_NAMES]
-            root = prefix and f"{prefix}/"
-            names = [key.removeprefix(root) for key in self.initial_versions if key.startswith(root)]
-            objects, metadata = await asyncio.gather(
-                client.list_key_ranges(prefix, split_names(names)), publication.read_versions(client, keys)
-            )
-            versions.update(self._get_listed_versions(prefix, objects, metadata))
-        return versions
+    async def _list_objects(
+        self, replaced: Collection[str], own_keys: Collection[str]
+    ) -> tuple[dict[str, ObjectInfo], dict[str, str]]:
+        """Return the objects of this attempt, and the version of each replaced one."""
+        versions: dict[str, str] = {}
+
+        async def list_replaced() -> None:
+            for prefix in replaced:
+                versions.update((await self._list_replaced(prefix))[1])
+
+        if "" not in replaced:
+            names = _select_names(own_keys, self._prefix)
+            listing = self._client.list_key_ranges(self._prefix, split_names(names))
+            return (await run_all(listing, list_replaced()))[0], versions
+        objects, versions = await self._list_replaced("", own_keys)
+        return {
+            name: objects[f"{self._prefix}/{name}"] for name in _select_names(objects, self._prefix)
+        }, versions
+
+    async def _list_replaced(
+        self, prefix: str, own_keys: Collection[str] = ()
+    ) -> tuple[dict[str, ObjectInfo], dict[str, str]]:
+        """Return the listing, and the versions by key. An object that it omits would outlast the write."""
+        keys = [] if self.is_empty else [join_key(prefix, name) for name in NODE_METADATA_NAMES]
+        key_ranges = split_names(_select_names([*self.initial_versions, *own_keys], prefix))
+        objects, metadata = await asyncio.gather(
+            self._client.list_key_ranges(prefix, key_ranges), publication.read_versions(self._client, keys)
+        )
+        return objects, self._get_listed_versions(prefix, objects, metadata)
 
     def _get_listed_versions(
         self, prefix: str, objects: dict[str, ObjectInfo], metadata_keys: Collection[str]
@@ -418,8 +445,8 @@ class ObjectStagingArea:
             raise OSError(
                 f"the listing of {self._client.get_url(prefix)} omits {min(metadata_keys)}, which exists"
             )
-        versions = {join_key(prefix, name): info.version for name, info in objects.items()}
-        return {key: version for key, version in versions.items() if not is_foreign_entry(key)}
+        versions = ((join_key(prefix, name), info.version) for name, info in objects.items())
+        return {key: version for key, version in versions if not is_foreign_entry(key)}
 
     def close(self) -> None:
         """Settle a publication that was interrupted, and remove the objects of this attempt."""
@@ -450,6 +477,12 @@ class ObjectStagingArea:
             keys = [join_key(prefix, name) for name in names if has_ended or not name.startswith("decision-")]
             wait_for(abort_uploads(client, filter(_is_manifest_key, keys)))
             wait_for(client.delete_objects(keys))
+
+
+def _select_names(keys: Iterable[str], prefix: str) -> list[str]:
+    """Return the keys below prefix, relative to it."""
+    root = prefix and f"{prefix}/"
+    return [key[len(root) :] for key in keys if key.startswith(root)]
 
 
 def _is_manifest_key(key: str) -> bool:

@@ -34,6 +34,16 @@ class WriteReport(Struct):
     manifest_keys: list[str] = field(default_factory=list)
 
 
+def merge_reports(texts: Iterable[str]) -> WriteReport:
+    merged = WriteReport()
+    for report in map(json.Decoder(WriteReport).decode, texts):
+        merged.copied += report.copied
+        merged.removed += report.removed
+        merged.uploads |= report.uploads
+        merged.manifest_keys += report.manifest_keys
+    return merged
+
+
 class _RequestWindow:
     """Sends requests while the caller encodes the next file, and bounds their bytes."""
 
