@@ -3,6 +3,7 @@
 import functools
 import http.server
 import itertools
+import pickle
 import shutil
 import threading
 from contextlib import suppress
@@ -15,7 +16,9 @@ import zarr
 
 import reorder as ro
 from reorder.errors import CorruptSourceError, SourceChangedError
+from reorder.files.object_store import snapshots
 from reorder.files.object_store.fsspec_clients import S3Client
+from reorder.files.zarr_opening import make_source
 from tests.integration.stores.s3_requests import SECRET, VALUES, read_objects
 
 pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
@@ -30,6 +33,25 @@ def test_changed_object_is_named(url, options, change):
     assert array[:4].sum().item() == VALUES[:4].sum()
     with pytest.raises(SourceChangedError, match=f"{url}/c/1/0 was {change}"):
         array.sum()
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_change_of_each_file_is_detected_with_versions_by_position(url, options, monkeypatch, zarr_format):
+    monkeypatch.setattr(snapshots, "MIN_GRID_OBJECT_COUNT", 1)
+    stored = zarr.create_array(
+        url, data=VALUES, chunks=(4, 2), zarr_format=zarr_format, storage_options=options
+    )
+    stored[4:, 2:] = 0
+    source, expected = pickle.loads(pickle.dumps(make_source(stored))), stored[:]
+    assert source.snapshot.grid_versions.shape == (2, 3) and source.snapshot.versions.shape[1] <= 2
+    stored[:4, 2:4], stored[4:, :2], stored[4:, 4:] = 7, 0, 7
+    for row, column, change in [(0, 2, "modified"), (4, 0, "removed"), (4, 4, "created")]:
+        with pytest.raises(SourceChangedError, match=f"{row // 4}.{column // 2} was {change}"):
+            source[row : row + 4, column : column + 2]
+    for key in (np.s_[:4, :2], np.s_[:4, 4:], np.s_[4:, 2:4]):
+        np.testing.assert_array_equal(source[key], expected[key])
+    source.snapshot.read_files([(source.layout.key_format.format(2, 0), (files := []).append)])
+    assert files == [None]
 
 
 @pytest.mark.long

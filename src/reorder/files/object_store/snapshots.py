@@ -8,6 +8,7 @@ from contextlib import nullcontext, suppress
 from contextvars import copy_context
 from dataclasses import dataclass
 from functools import partial
+from itertools import product, starmap
 from math import prod
 from typing import Any, NamedTuple, Self
 from urllib.parse import unquote
@@ -39,6 +40,8 @@ from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.source_io import read_counter
 
 MAX_BYTES_IN_FLIGHT = 128 << 20
+MIN_GRID_OBJECT_COUNT = 1024
+"""With so many objects, the versions of a dense array take 4 bytes per file instead of 16."""
 
 
 class StoredObject:
@@ -96,6 +99,10 @@ def _hash_text(text: str) -> int:
     return xxhash.xxh3_64_intdigest(text.encode())
 
 
+def _shorten_hash(text_hash: int) -> int:
+    return text_hash >> 32 or 1
+
+
 @dataclass(frozen=True)
 class ObjectSnapshot:
     """See chunk_files.Snapshot."""
@@ -118,6 +125,9 @@ class ObjectSnapshot:
     http_versions: HttpVersions | None = None
     remote_paths: tuple[str, ...] = ()
     """The results of client.find_remote_file."""
+    layout: ZarrLayout | None = None
+    grid_versions: NDArray[np.uint32] | None = None
+    """By position in layout, _shorten_hash of the version, or 0 if unlisted. versions has the other names."""
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         """Up to release 0.4, a store without versions had the time of its opening in place of pins."""
@@ -200,6 +210,9 @@ class ObjectSnapshot:
     def _find_version(self, name: str) -> int | None:
         if (versions := self.versions) is None:
             return None
+        if (grid := self.grid_versions) is not None and self.layout is not None:
+            with suppress(IndexError):  # A write that appends also reads beyond the grid.
+                return int(grid[self.layout.find_position(name)]) or None
         name_hash = np.uint64(_hash_text(name))
         index = versions[0].searchsorted(name_hash)
         is_listed = index < versions.shape[1] and versions[0, index] == name_hash
@@ -227,7 +240,8 @@ class ObjectSnapshot:
                 versions.add(wait_for(self.client.read_version(join_key(self.prefix, name))))
             except FileNotFoundError:
                 raise self._make_change_error(name, "removed") from None
-        return any(_hash_text(version) != expected_version for version in versions if version is not None)
+        hashes = [_hash_text(version) for version in versions if version is not None]
+        return any(expected_version not in (item, _shorten_hash(item)) for item in hashes)
 
     def _make_change_error(self, name: str, change: str) -> OSError:
         return SourceChangedError(f"{self.path}/{name} was {change} after it was opened; open it again")
@@ -296,6 +310,23 @@ def _make_version_table(objects: Mapping[str, ObjectInfo]) -> NDArray[np.uint64]
     return table[table[:, 0].argsort()].T.copy()
 
 
+def _make_version_tables(
+    objects: Mapping[str, ObjectInfo], layout: ZarrLayout
+) -> tuple[NDArray[np.uint64], NDArray[np.uint32] | None]:
+    """Return versions and grid_versions of an ObjectSnapshot."""
+    counts = count_cells(layout.shape, layout.file_shape)
+    if not counts or len(objects) < max(MIN_GRID_OBJECT_COUNT, prod(counts) // 4):
+        return _make_version_table(objects), None
+    other_objects = dict(objects)
+    items = (
+        other_objects.pop(name, None)
+        for name in starmap(layout.key_format.format, product(*map(range, counts)))
+    )
+    hashes = (_shorten_hash(_hash_text(item.version)) if item else 0 for item in items)
+    grid_versions = np.fromiter(hashes, np.uint32, prod(counts)).reshape(counts)
+    return _make_version_table(other_objects), grid_versions
+
+
 def take_object_snapshot(
     client: StoreClient,
     prefix: str,
@@ -335,7 +366,9 @@ def take_object_snapshot(
     if opening_time is not None:
         _invalidate_later_chunks(objects, opening_time, layout, read_metadata)
     # A listing without the metadata, which is known to exist, says nothing about the chunks.
-    versions = _make_version_table(objects) if metadata_name in objects else None
+    versions, grid_versions = (
+        _make_version_tables(objects, layout) if metadata_name in objects else (None, None)
+    )
     pins, metadata, http_versions = None, None, None
     if (
         versions is None
@@ -368,4 +401,6 @@ def take_object_snapshot(
         metadata.text if metadata else None,
         http_versions,
         tuple(sorted(filter(None, {client.find_remote_file(join_key(prefix, name)) for name in objects}))),
+        None if grid_versions is None else layout,
+        grid_versions,
     )
