@@ -8,7 +8,7 @@ import re
 import socket
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -20,6 +20,7 @@ from benchmarks.harness import faults
 DRIVER, COORDINATORS = "driver", "coordinators"
 DRIVER_HOST = "10.203.0.2"
 LARGE_PACKET_BYTES = 1000
+DIRECTIONS = ("in", "out")
 
 Peer = int | str
 """The index of a node, DRIVER or COORDINATORS."""
@@ -29,6 +30,11 @@ def get_host(peer: Peer) -> str:
     if isinstance(peer, int):
         return f"10.204.{peer // 250}.{peer % 250 + 1}"
     return {DRIVER: DRIVER_HOST, COORDINATORS: faults.PRIVATE_HOST}[peer]
+
+
+def _get_link_end(index: int, direction: str) -> tuple[int | None, str]:
+    """Return the namespace and the device that send in direction."""
+    return (None, f"node{index}") if direction == "in" else (index, "uplink")
 
 
 class RoutedCluster:
@@ -103,16 +109,36 @@ class RoutedCluster:
                 self._run_command(namespace, f"tc filter del dev {device} ingress".split())
 
     def limit_rate(self, rate: str, node_count: int | None = None) -> None:
-        """Limit what the first node_count nodes, or all, each receive. A queue of 200 ms drops the excess."""
+        """Limit what the first node_count nodes, or all, each receive."""
         for index in range(node_count or len(self.node_processes)):
-            self._run_command(
-                None, f"tc qdisc add dev node{index} root tbf rate {rate} burst 128k latency 200ms".split()
+            self.set_link_rate(index, rate, ["in"])
+
+    def set_link_rate(
+        self, index: int, rate: str, directions: Iterable[str] = DIRECTIONS, queue_seconds: float = 0.2
+    ) -> None:
+        """Limit one node's link, or change its limit. A full queue drops the excess."""
+        for direction in directions:
+            namespace, device = _get_link_end(index, direction)
+            command = (
+                f"tc qdisc replace dev {device} root tbf rate {rate} burst 128k latency {queue_seconds}s"
             )
+            self._run_command(namespace, command.split())
+
+    def set_mtu(self, index: int, mtu: int) -> None:
+        for direction in DIRECTIONS:
+            namespace, device = _get_link_end(index, direction)
+            self._run_command(namespace, f"ip link set {device} mtu {mtu}".split())
 
     def signal_node(self, index: int, signal_number: int) -> None:
         root = psutil.Process(self.node_processes[index].pid)
         for process in (root, *root.children(recursive=True)):
             process.send_signal(signal_number)
+
+    def read_leader_log(self) -> list[str]:
+        """Return the coordinators' lines about epochs and unhealthy hosts, in the order of their times."""
+        paths = Path(self.cluster.data_directory).rglob("process.log")
+        lines = (line for path in paths for line in path.read_text().splitlines())
+        return sorted(line for line in lines if "reorder.coordinator." in line)
 
     def count_relayed_directions(self) -> int:
         """Return the number of (server, peer) pairs that have ever needed a relay. A broken link has two."""

@@ -4,6 +4,7 @@ from enum import IntEnum
 
 from tests.simulation import membership_adapter, node_adapter
 from tests.simulation.block_stores import NodeDisk
+from tests.simulation.network import SlowLink
 
 PREEMPTION_SECONDS = 15.0
 """A drain that other faults delay for this long is cut short."""
@@ -222,6 +223,14 @@ class FaultInjector:
     def _slow_all_hosts(self):
         """Backups and their originals then finish in either order."""
         self._slow_host(list(self._cluster.nodes.values()))
+
+    def _slow_link(self):
+        """Where messages queue behind the reads, the host is evicted."""
+        link = SlowLink(4e6, self._random.choice([1e5, 1e6]), self._random.random() < 0.5)
+        duration = self._random.uniform(2, 20)
+        for node in self._choose_host_nodes():
+            self._network.slow_links[node.member.address] = link
+            self._call_later(duration, self._network.slow_links.pop, node.member.address, None)
 
     def _kill_driver(self):
         self._cluster.backend.process.kill(is_silent=self._random.random() < 0.3)

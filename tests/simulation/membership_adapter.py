@@ -1,6 +1,6 @@
 """The whole-system simulator's only access to the internals of the coordinators."""
 
-from reorder.coordinator import health, partner_graph, shard_map
+from reorder.coordinator import health, link_health, partner_graph, shard_map
 from reorder.coordinator.config import ClusterSettings
 from reorder.coordinator.coordinator import Coordinator
 from reorder.protocol.cluster import Member, get_software_versions
@@ -15,6 +15,13 @@ EAGER_DEMOTION_CONSTANTS = (
     (health, "IDLE_SECONDS", 2.0),
     (health, "PROBE_INTERVAL", 0.5),
     (health, "CONFIRMATION_COUNT", 1),
+)
+EAGER_LINK_CONSTANTS = (
+    *EAGER_DEMOTION_CONSTANTS,
+    (link_health, "MIN_SUSPECT_SECONDS", 0.2),
+    (link_health, "PROBE_INTERVAL", 0.5),
+    (link_health, "SUSPECT_PEER_COUNT", 1),
+    (link_health, "REFERENCE_DELAY", 0.5),
 )
 
 

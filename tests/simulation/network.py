@@ -29,6 +29,23 @@ class _Connection:
         return self.ends[self.ends[0] is process]
 
 
+class SlowLink:
+    """The link of one host. It carries its bytes in order, and both directions share rate."""
+
+    def __init__(self, rate, read_bytes=0, delays_messages=False):
+        """Each bulk read counts as read_bytes. With delays_messages, messages queue behind those reads."""
+        self.rate = rate
+        self.read_bytes = read_bytes
+        self._delays_messages = delays_messages
+        self._end_times = {}
+
+    def reserve_bytes(self, byte_count, now, is_read=False):
+        """Return the seconds until they have passed."""
+        queue = is_read and not self._delays_messages
+        self._end_times[queue] = max(now, self._end_times.get(queue, now)) + byte_count / self.rate
+        return self._end_times[queue] - now
+
+
 class SimulatedNetwork:
     def __init__(self, scheduler, mean_delay=0.0003):
         self.scheduler = scheduler
@@ -37,6 +54,8 @@ class SimulatedNetwork:
         """Per message. A loss breaks the connection."""
         self.processes = {}
         """The newest process of each name, alive or not."""
+        self.slow_links = {}
+        """By the name of a process."""
         self._blocked_directions = set()
         self._firewalled_names = set()
         self._connections = {}
@@ -75,9 +94,15 @@ class SimulatedNetwork:
         if connection.is_open:
             queue = connection.queues[sender]
             delay = self.draw_delay()
+            for link in self.find_slow_links(sender.name, peer):
+                delay += link.reserve_bytes(len(data or b""), self.scheduler.now)
             queue.append((self.scheduler.now + delay, data))
             if len(queue) == 1:
                 self.scheduler.call_later(delay, self._deliver_message, connection, sender)
+
+    def find_slow_links(self, source, destination):
+        links = [self.slow_links.get(source), self.slow_links.get(destination)]
+        return [] if links[0] is links[1] else [link for link in links if link is not None]
 
     def draw_delay(self):
         return self.scheduler.random.expovariate(1 / self.mean_delay)

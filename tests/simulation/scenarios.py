@@ -8,8 +8,12 @@ from tests.simulation.driver_adapter import (
     FREQUENT_FUSION_CONSTANTS,
     get_replay_constants,
 )
-from tests.simulation.membership_adapter import EAGER_DEMOTION_CONSTANTS, FEW_PARTNER_CONSTANTS
-from tests.simulation.node_adapter import EAGER_BACKUP_CONSTANTS
+from tests.simulation.membership_adapter import (
+    EAGER_DEMOTION_CONSTANTS,
+    EAGER_LINK_CONSTANTS,
+    FEW_PARTNER_CONSTANTS,
+)
+from tests.simulation.node_adapter import BULK_READ_CONSTANTS, EAGER_BACKUP_CONSTANTS
 
 
 class Scenario(NamedTuple):
@@ -76,8 +80,23 @@ _UNHEALTHY_HOSTS = _STRAGGLERS._replace(
     node_count=6,
     domain_count=3,
 )
+_SLOW_LINKS = _UNHEALTHY_HOSTS._replace(
+    fault_names=("slow_link",), constants=(*BULK_READ_CONSTANTS, *EAGER_LINK_CONSTANTS)
+)
 
 SCENARIOS = {
+    "slow_links": _SLOW_LINKS,
+    "slow_links_with_crashes": _SLOW_LINKS._replace(
+        profile=Profile.CRASHES,
+        fault_names=(
+            "slow_link",
+            "slow_link",
+            "pause_node",
+            "restart_node",
+            "restart_coordinator",
+            "drain_nodes",
+        ),
+    ),
     "unhealthy_hosts": _UNHEALTHY_HOSTS,
     "unhealthy_hosts_with_crashes": _UNHEALTHY_HOSTS._replace(
         profile=Profile.CRASHES,

@@ -19,6 +19,7 @@ from math import inf
 from reorder.coordinator.effect_pause import EffectPause
 from reorder.coordinator.failure_domains import can_move_shards
 from reorder.coordinator.health import HealthMonitor
+from reorder.coordinator.link_health import LinkHealthMonitor
 from reorder.coordinator.record import Record
 from reorder.coordinator.repair import RepairTracker
 from reorder.coordinator.session import PeerSession
@@ -26,6 +27,7 @@ from reorder.coordinator.shard_map import ShardRecord, spread_old_shards
 from reorder.coordinator.shortage import ShortageTracker
 from reorder.protocol.cluster import Member
 from reorder.protocol.coordination import DrainRequest, DriverHeartbeat, NodeHeartbeat
+from reorder.protocol.network import Network
 
 DRAIN_DEBOUNCE = 0.1
 """Notices of preemption reach many nodes at once."""
@@ -43,7 +45,12 @@ MIN_REBALANCE_FRACTION = 0.05
 
 class Handover:
     def __init__(
-        self, record: Record, sessions: Mapping[str, PeerSession], repair: RepairTracker, now: float
+        self,
+        record: Record,
+        sessions: Mapping[str, PeerSession],
+        repair: RepairTracker,
+        network: Network,
+        now: float,
     ) -> None:
         self._record = record
         self._sessions = sessions
@@ -61,6 +68,7 @@ class Handover:
         self._shortages = ShortageTracker(record, repair)
         self._shortage_deadline = 0.0
         self.health = HealthMonitor(record)
+        self.link_health = LinkHealthMonitor(record, sessions, network)
         self.effect_pause = EffectPause(record, sessions)
         self._may_lack_copies = True
         """Once it is false, only an epoch can change that."""
@@ -188,13 +196,39 @@ class Handover:
 
     def check_health(self, now: float) -> None:
         demoted_ids = self.health.demoted_ids
-        unavailable_ids = self._leaving_ids.union(self._full_ids, self.disk_errors)
+        self.link_health.check_hosts(now)
+        self.health.slow_link_delays = self.link_health.get_slow_host_delays()
+        self.health.check_members(self._get_unavailable_ids(), self._lacks_space(now), now)
+        if self.health.demoted_ids != demoted_ids:
+            self._select_members(now)
+
+    def _get_unavailable_ids(self) -> set[str]:
+        return self._leaving_ids.union(self._full_ids, self.disk_errors)
+
+    def _lacks_space(self, now: float) -> bool:
         session = self._sessions.get(self._record.driver or "")
         heartbeat = session.heartbeat if session else None
         lacks_capacity = type(heartbeat) is DriverHeartbeat and heartbeat.lacks_capacity
-        self.health.check_members(unavailable_ids, lacks_capacity or self._shortages.has_shortage(now), now)
-        if self.health.demoted_ids != demoted_ids:
-            self._select_members(now)
+        return lacks_capacity or self._shortages.has_shortage(now)
+
+    def needs_candidate(self, member: Member, now: float) -> bool:
+        """Return whether the copies or the capacity of a node that is not a member are needed."""
+        return self._repair.needs_copies(member.node_id) or not self._can_spare(member, now)
+
+    def _can_spare(self, member: Member, now: float) -> bool:
+        return not self._lacks_space(now) and self.health.can_spare(member, self._get_unavailable_ids())
+
+    def demote_joiners(self, joined: list[Member], now: float) -> list[str]:
+        """Return the ids of the new members that should get no shard, because their link is slow."""
+        slow_hosts = self.link_health.get_slow_host_delays()
+        return [
+            member.node_id
+            for member in joined
+            if member.host in slow_hosts
+            and member.node_id not in self._record.members
+            and self._can_spare(member, now)
+            and self.health.demote_joiner(member, now)
+        ]
 
     def check_shortages(self, now: float) -> list[ShardRecord] | None:
         """Select the full members for a drain. Return a map if holders should change without one."""

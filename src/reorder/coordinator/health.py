@@ -1,14 +1,15 @@
 """Selects the members that should hold no shard for a while, because their host is slow or fails tasks.
 
 Load decides nothing, because tasks are uneven. A node's delay of a launch counts only if its host is the
-cause: it has failed speed probes, or its cores are saturated by something other than its tasks. A failure
-counts only if another host has finished the same task. Moving shards stalls the job, so each move waits until
-not moving has cost as much. See journal/decisions/stragglers.md.
+cause: it has failed speed probes, its link is slow (coordinator.link_health), or its cores are saturated by
+something other than its tasks. A failure counts only if another host has finished the same task. Moving
+shards stalls the job, so each move waits until not moving has cost as much.
+See journal/decisions/stragglers.md.
 """
 
 import logging
 from collections import Counter, deque
-from collections.abc import Container
+from collections.abc import Container, Mapping
 from math import exp, inf
 from statistics import fmean, median_high
 
@@ -71,6 +72,7 @@ HOSTS_PER_DEMOTED_HOST = 4
 MAX_USAGE_FOR_DEMOTION = 0.7
 MAX_USAGE_WHILE_DEMOTED = 0.85
 """Of the memory and disk of the other members."""
+SLOW_LINK_CAUSE = f"its link is at least {SLOW_FACTOR:.0f} times slower than those of other hosts"
 
 
 class _NodeHealth:
@@ -81,6 +83,7 @@ class _NodeHealth:
         self._sample = (now, metrics.task_seconds)
         self.failures: deque[tuple[float, HealthMetrics]] = deque(maxlen=FAILURE_HISTORY_LENGTH)
         """The heartbeats that have reported new failures."""
+        self.has_slow_link = False
         self.is_slow = False
         self.disagreement_count = 0
         """Consecutive probes that contradict is_slow."""
@@ -168,6 +171,8 @@ class _NodeHealth:
         """Return a cause whose end shows without tasks."""
         if self.is_stuck:
             return "its killed executors do not exit"
+        if self.has_slow_link:
+            return SLOW_LINK_CAUSE
         return f"it is at least {SLOW_FACTOR:.0f} times slower than other hosts" if self.is_slow else None
 
     def find_demotion_cause(self) -> str | None:
@@ -206,6 +211,11 @@ class _NodeHealth:
         return self.lost_seconds >= 3 * self.demotion_cost_seconds
 
 
+def _get_max_host_count(host_count: int) -> int:
+    """Return how many hosts may be without shards."""
+    return max(1, host_count // HOSTS_PER_DEMOTED_HOST)
+
+
 def _select_overloaded_nodes(
     starved_nodes: list[_NodeHealth], holders: list[_NodeHealth]
 ) -> list[_NodeHealth]:
@@ -228,6 +238,10 @@ class HealthMonitor:
         self._record = record
         self._nodes: dict[str, _NodeHealth] = {}
         """By the address of a member."""
+        self._joiners: dict[str, _NodeHealth] = {}
+        """Those that the next epoch admits without shards."""
+        self.slow_link_delays: Mapping[str, float] = {}
+        """See LinkHealthMonitor.get_slow_host_delays."""
         self._check_time = self._busy_time = -inf
         self._subjects: list[_NodeHealth] = []
         self._references: list[_NodeHealth] = []
@@ -243,9 +257,10 @@ class HealthMonitor:
         members = self._record.members
         self._nodes = {
             address: node
-            for address, node in self._nodes.items()
+            for address, node in (self._nodes | self._joiners).items()
             if members.get(node.member.node_id) == node.member
         }
+        self._joiners = {}
         self._update_demoted_ids()
 
     def handle_heartbeat(self, heartbeat: NodeHeartbeat, now: float) -> None:
@@ -267,6 +282,26 @@ class HealthMonitor:
     def requests_probe(self, address: str) -> bool:
         return self._nodes.get(address) in self._awaited_nodes
 
+    def can_spare(self, candidate: Member, unavailable_ids: Container[str]) -> bool:
+        """Return whether the holders could do without the capacity and the location of a joining node."""
+        holders = [
+            node
+            for node in self._nodes.values()
+            if not (node.is_demoted or node.member.node_id in unavailable_ids)
+        ]
+        return self._can_replace(candidate, holders, holders, {candidate.host})
+
+    def demote_joiner(self, member: Member, now: float) -> bool:
+        """Admit a node with a slow link without shards, unless too many hosts would then have none."""
+        nodes = [*self._nodes.values(), *self._joiners.values()]
+        hosts = {member.host, *(node.member.host for node in nodes if node.is_demoted)}
+        if len(hosts) > _get_max_host_count(len(hosts.union(node.member.host for node in nodes))):
+            return False
+        node = self._joiners[member.address] = _NodeHealth(member, HealthMetrics(), now)
+        node.begin_demotion(now)
+        logger.warning("Node %s joins without shards, because %s", member.node_id, SLOW_LINK_CAUSE)
+        return True
+
     def check_members(self, unavailable_ids: Container[str], lacks_space: bool, now: float) -> None:
         """Update demoted_ids. unavailable_ids should hold no shard for other reasons."""
         if now < self._check_time or len(self._nodes) < len(self._record.members):
@@ -276,7 +311,7 @@ class HealthMonitor:
         nodes = [node for node in self._nodes.values() if node.member.node_id not in unavailable_ids]
         holders = [node for node in nodes if not node.is_demoted]
         host_count = len({node.member.host for node in nodes})
-        max_host_count = max(1, host_count // HOSTS_PER_DEMOTED_HOST)
+        max_host_count = _get_max_host_count(host_count)
         if host_count > max(2, self._record.replica_count):
             self._advance_probes(nodes, holders, max_host_count, now)
         if holders:
@@ -287,8 +322,13 @@ class HealthMonitor:
             self.demoted_ids and not self._can_hold_shards(holders, holders, MAX_USAGE_WHILE_DEMOTED)
         )
         for node in self._nodes.values():
+            node.has_slow_link = node.member.host in self.slow_link_delays
             if not node.is_demoted:
-                cause = node.find_demotion_cause() or self._find_failure_cause(node, max_host_count, now)
+                cause = (
+                    node.find_demotion_cause()
+                    or self._find_link_cause(node)
+                    or self._find_failure_cause(node, max_host_count, now)
+                )
                 is_allowed = not lacks_space and now >= node.demotion_end_time
                 if cause and is_allowed and self._can_demote(node, nodes, max_host_count):
                     node.begin_demotion(now)
@@ -330,6 +370,16 @@ class HealthMonitor:
         self.demoted_ids = {node.member.node_id for node in nodes}
         self.blocking_ids = {node.member.node_id for node in nodes if node.can_block_launches}
 
+    def _find_link_cause(self, node: _NodeHealth) -> str | None:
+        """The nodes of a host have the same threshold, so that one epoch demotes them all."""
+        if not node.has_slow_link:
+            return None
+        host = node.member.host
+        seconds = max(
+            item.estimate_copy_seconds() for item in self._nodes.values() if item.member.host == host
+        )
+        return SLOW_LINK_CAUSE if self.slow_link_delays[host] > seconds else None
+
     def _find_failure_cause(self, node: _NodeHealth, max_host_count: int, now: float) -> str | None:
         if not node.is_failing(now):
             return None
@@ -343,15 +393,23 @@ class HealthMonitor:
     def _can_demote(self, node: _NodeHealth, nodes: list[_NodeHealth], max_host_count: int) -> bool:
         hosts = {node.member.host, *(other.member.host for other in nodes if other.is_demoted)}
         receivers = [other for other in nodes if not other.is_demoted and other is not node]
-        members = self._record.members
-        excluded_ids = members.keys() - {other.member.node_id for other in receivers}
-        persistent_count = sum(other.member.has_data_directory for other in receivers)
         return (
             len(hosts) <= max_host_count
             and node in nodes
-            and (not node.member.has_data_directory or persistent_count >= self._record.replica_count)
+            and self._can_replace(node.member, receivers, [*receivers, node], hosts)
+        )
+
+    def _can_replace(
+        self, member: Member, receivers: list[_NodeHealth], holders: list[_NodeHealth], hosts: set[str]
+    ) -> bool:
+        """Return whether receivers outside hosts can take the data of holders, if member has no shard."""
+        members = self._record.members | {member.node_id: member}
+        excluded_ids = members.keys() - {other.member.node_id for other in receivers}
+        persistent_count = sum(other.member.has_data_directory for other in receivers)
+        return (
+            (not member.has_data_directory or persistent_count >= self._record.replica_count)
             and len({other.member.host for other in receivers} - hosts) >= max(2, self._record.replica_count)
-            and self._can_hold_shards(receivers, [*receivers, node], MAX_USAGE_FOR_DEMOTION)
+            and self._can_hold_shards(receivers, holders, MAX_USAGE_FOR_DEMOTION)
             and can_move_shards(members.values(), excluded_ids, self._record.replica_count)
         )
 

@@ -40,6 +40,7 @@ from reorder.protocol.coordination import (
     FindLeader,
     Heartbeat,
     LeaderContact,
+    LinkMeasured,
     MemberStatus,
     NodeHeartbeat,
     PeerReached,
@@ -71,7 +72,7 @@ class Leader:
         self._lease_barrier_index = 0
         self._sessions: dict[str, PeerSession] = {}
         self._repair = RepairTracker(record)
-        self._handover = Handover(record, self._sessions, self._repair, now)
+        self._handover = Handover(record, self._sessions, self._repair, network, now)
         self._handover.handle_epoch(now)
         self._membership = Membership(
             record, settings, self._sessions, self._handover, self._repair, network, self._send_probe, now
@@ -120,6 +121,8 @@ class Leader:
             self._send_contact(peer)
         elif isinstance(request, PeerReached):
             self._membership.handle_peer_reached(peer, request, now)
+        elif isinstance(request, LinkMeasured):
+            self._handover.link_health.handle_result(peer, request, now)
         elif isinstance(request, DetachRequest):
             self._membership.handle_detach(peer)
             self._propose_epoch()

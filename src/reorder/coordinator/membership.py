@@ -8,6 +8,7 @@ from reorder.consensus.replication import QUORUM_TIMEOUT
 from reorder.coordinator.config import ClusterSettings
 from reorder.coordinator.congestion import MAX_TIMEOUT_FACTOR, CongestionEstimator
 from reorder.coordinator.driver_slot import DriverSlot
+from reorder.coordinator.eviction_history import EvictionHistory
 from reorder.coordinator.handover import Handover
 from reorder.coordinator.leases import LeaseTable
 from reorder.coordinator.level_pin import LevelPin
@@ -52,6 +53,7 @@ class Membership:
         self._handover = handover
         self._repair = repair
         self._links = LinkMonitor(network, sessions, repair.has_copies_without)
+        self._evictions = EvictionHistory()
         lease_factor = MAX_TIMEOUT_FACTOR if record.has_long_leases else 1
         lease_seconds = lease_factor * max(settings.failure_timeout, record.failure_timeout)
         # A deposed leader grants leases until it notices that it has no quorum.
@@ -220,7 +222,10 @@ class Membership:
         if not reasons:
             return None
         driver, replica_count = self.driver_slot.planned_driver, self._settings.replica_count
-        return self._complete_plan(EpochPlan("; ".join(reasons), driver, replica_count, list(causes), joined))
+        self._evictions.record_epoch([self._record.members[node_id] for node_id in causes], joined, now)
+        draining_ids = [] if causes else self._handover.demote_joiners(joined, now)
+        plan = EpochPlan("; ".join(reasons), driver, replica_count, list(causes), joined, draining_ids)
+        return self._complete_plan(plan)
 
     def _complete_plan(self, plan: EpochPlan) -> StartEpoch:
         plan.leaving_ids = frozenset(self._handover.leaving_ids)
@@ -333,8 +338,17 @@ class Membership:
             driver = self.driver_slot.get_responsive_driver(now)
             if not self._links.verify_candidate(member, self._probers, driver, now):
                 return
+            if self._is_return_premature(member, now) and not self._handover.needs_candidate(member, now):
+                return
         self._verified_addresses.add(member.address)
         self._debounce(JOIN_DEBOUNCE, now)
+
+    def _is_return_premature(self, member: Member, now: float) -> bool:
+        """Heartbeats queue behind array data on a slow link, and would do so again if member got shards."""
+        if self._evictions.is_delayed(member.node_id, now):
+            return True
+        eviction = self._evictions.find_isolated_eviction(member)
+        return eviction is not None and not self._handover.link_health.has_result(member, eviction.time, now)
 
     def _would_change_level(self, member: Member) -> bool:
         """A cluster takes any node if it has no live member, and a member that may have the only copies."""

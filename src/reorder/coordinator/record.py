@@ -75,7 +75,7 @@ class EpochPlan(Struct):
     removed_ids: list[str] = field(default_factory=list)
     joined_members: list[Member] = field(default_factory=list)
     draining_ids: list[str] = field(default_factory=list)
-    """The members that start to drain."""
+    """The members that start to drain, and those that join without shards."""
     rebalanced_shards: list[ShardRecord] | None = None
     is_drain_complete: bool = False
     reordered_shards: list[ShardRecord] | None = None
@@ -183,7 +183,7 @@ class Record(Struct):
     def plan_epoch(self, plan: EpochPlan, is_persistent: bool = False) -> StartEpoch:
         """is_persistent means that this record outlasts a stop of the cluster."""
         joined = sort_members(plan.joined_members)
-        joined_ids = {member.node_id for member in joined}
+        joined_ids = {member.node_id for member in joined}.difference(plan.draining_ids)
         members = self._get_next_members(plan.removed_ids, joined)
         draining_ids = (members.keys() - joined_ids) & {*self.draining_ids, *plan.draining_ids}
         if len(draining_ids) == len(members):  # Their receivers have failed, so they take the shards back.

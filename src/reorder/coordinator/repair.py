@@ -1,5 +1,6 @@
 """The leader's knowledge of which holders have every committed block of their shards."""
 
+from collections import Counter
 from collections.abc import Collection
 from math import inf
 
@@ -7,6 +8,8 @@ from reorder.coordinator.record import Record
 
 STALL_TIMEOUT = 12.0
 """Two retries of a repair that has found no space."""
+SETTLED_REPORT_COUNT = 3
+"""By this heartbeat of an epoch, a holder has reported the shards of which it lacked no block."""
 
 
 class RepairTracker:
@@ -18,11 +21,12 @@ class RepairTracker:
         self._finished_ids: set[str] = set()
         """The nodes that lack only blocks which no member has."""
         self._pending_counts: dict[str, float] = {}
+        self._report_counts: Counter[str] = Counter()
         self._progress_time = -inf
 
     def handle_epoch(self) -> None:
         self._repaired_shards, self._releasable_shards, self._finished_ids = {}, [], set()
-        self._pending_counts = {}
+        self._pending_counts, self._report_counts = {}, Counter()
 
     def record_progress(self, node_id: str, pending_count: float, now: float) -> None:
         """pending_count is the number of blocks that the node has yet to repair."""
@@ -35,6 +39,7 @@ class RepairTracker:
 
     def add_report(self, node_id: str, repaired_shards: list[int], lacks_only_lost_blocks: bool) -> None:
         record = self._record
+        self._report_counts[node_id] += 1
         if lacks_only_lost_blocks:
             self._finished_ids.add(node_id)
         known_shards = self._repaired_shards.setdefault(node_id, set())
@@ -76,6 +81,15 @@ class RepairTracker:
             any(node_id not in node_ids and self._has_copied(node_id, number) for node_id in shard.holders)
             for number, shard in enumerate(self._record.shards)
             if any(node_id in node_ids for node_id in shard.holders + shard.former_holders)
+        )
+
+    def needs_copies(self, node_id: str) -> bool:
+        """Return whether node_id is a former holder of a shard that each present holder lacks in part."""
+        return bool(self._record.catalog.versions) and any(
+            node_id in shard.former_holders
+            and not self.get_repaired_holders(number)
+            and all(self._report_counts[holder] >= SETTLED_REPORT_COUNT for holder in shard.holders)
+            for number, shard in enumerate(self._record.shards)
         )
 
     def find_absent_holders(self) -> list[str]:

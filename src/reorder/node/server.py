@@ -32,6 +32,7 @@ from reorder.node.stopping import (
     StopFailure,
     save_blocks,
 )
+from reorder.node.traffic import count_interface_bytes
 from reorder.node.transfer_pool import TransferPool
 from reorder.protocol.bulk import Upload
 from reorder.protocol.cluster import Member, Rejected, Shutdown, get_software_versions
@@ -139,7 +140,7 @@ class NodeServer:
             self._pool,
         )
         link = self._machine.link
-        link.position = self._initial_position
+        link.position, link.count_interface_bytes = self._initial_position, count_interface_bytes
         link.history_id, link.disk_tokens = self._disk_identity.history_id, self._disk_identity.tokens
         for signal_number in DRAIN_SIGNALS:
             self._loop.add_signal_handler(signal_number, self._request_drain)

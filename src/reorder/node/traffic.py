@@ -1,9 +1,17 @@
-"""Counts the bytes that cross between hosts, for the statistic bytes_transferred."""
+"""Counts the bytes that cross between hosts, for the statistic bytes_transferred and for link probes."""
+
+import psutil
 
 from reorder.protocol.cluster import Member, View
 
 MIN_REPORTED_BYTES = 1 << 14
 """A report is itself traffic, so a smaller count waits. Otherwise an idle cluster would report forever."""
+
+
+def count_interface_bytes() -> list[int]:
+    """See protocol.link_probe.InterfaceCounter."""
+    counters = [counter for name, counter in psutil.net_io_counters(pernic=True).items() if name != "lo"]
+    return [count for counter in counters for count in (counter.bytes_sent, counter.bytes_recv)]
 
 
 class TrafficCounter:

@@ -104,6 +104,30 @@ class PeerReached(ControlMessage):
     check_time: float
 
 
+class MeasureLink(ControlMessage):
+    """From the leader: run a LinkProbe with the nodes at addresses, and answer with LinkMeasured."""
+
+    number: int
+    addresses: list[str]
+    target_rate: float
+    """In bytes per second. The probe ends once it has reached this rate."""
+
+
+class ProbeRequest(ControlMessage):
+    number: int
+    padding: bytes
+
+
+class ProbeReply(ControlMessage):
+    number: int
+    padding: bytes
+
+
+class LinkMeasured(ControlMessage):
+    number: int
+    rate: float
+
+
 class Heartbeat(ControlMessage):
     """Repeats all of the sender's reports about epoch, so a new leader needs nothing from the old one."""
 
@@ -194,6 +218,9 @@ LinkMessage = (
     | CheckPeer
     | Ping
     | Pong
+    | MeasureLink
+    | ProbeRequest
+    | ProbeReply
 )
 """What the endpoint of a node or driver must decode and pass to CoordinatorLink.handle_message."""
 
@@ -311,6 +338,8 @@ class RequestDone(ControlMessage):
     error: str | None = None
 
 
-ClientRequest = FindLeader | NodeHeartbeat | DriverHeartbeat | DetachRequest | CommitRequest | PeerReached
+ClientRequest = (
+    FindLeader | NodeHeartbeat | DriverHeartbeat | DetachRequest | CommitRequest | PeerReached | LinkMeasured
+)
 AdminRequest = StatusRequest | CatalogRequest | ReplaceRequest | ShutdownRequest | DrainRequest
 AdminReply = ClusterStatus | CatalogExcerpt | RequestDone | NotLeader

@@ -31,6 +31,8 @@ class HealthMetrics(Struct, gc=False):
     """Of the node's cores since its previous tick, by any process, the kernel or the hypervisor."""
     executor_cpu_share: float = 0.0
     """The CPU time of the executors since that tick, over one core for each running task, at least one."""
+    transfer_host_count: float = 0
+    """The other hosts from which the node is reading array data, or to which it has leased some."""
 
     def record_failure(self, seconds: float) -> None:
         self.failure_count += 1

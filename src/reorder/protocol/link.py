@@ -26,15 +26,20 @@ from reorder.protocol.coordination import (
     FindLeader,
     Heartbeat,
     LeaderContact,
+    LinkMeasured,
     LinkMessage,
+    MeasureLink,
     NodeHeartbeat,
     NotLeader,
     PeerReached,
     Ping,
     Pong,
+    ProbeReply,
+    ProbeRequest,
     decode_view,
 )
 from reorder.protocol.identifiers import Epoch
+from reorder.protocol.link_probe import InterfaceCounter, LinkProbe
 from reorder.protocol.network import Network
 from reorder.protocol.tree import get_subtrees
 
@@ -58,6 +63,9 @@ PROMPT_REPORT_COUNT = 4
 
 PING_PADDING_BYTES = 128 << 10
 """More than the largest IP packet."""
+
+LINK_RATE_SECONDS = 60.0
+"""The result of a LinkProbe holds for this long. The leader probes a slow link more often."""
 
 DRAIN_TIMEOUT = 300.0
 """A node that was told to stop does so after this long, even if the others have not taken all of its data."""
@@ -101,6 +109,9 @@ class CoordinatorLink:
         """A node starts with that of its disk, or else takes that of its first leader."""
         self.disk_tokens: tuple[int, ...] = ()
         """See NodeHeartbeat."""
+        self.count_interface_bytes: InterfaceCounter = list
+        self._probe: LinkProbe | None = None
+        self._missed_rate, self._missed_rate_time = inf, -inf
         self._effect_deadline = self._writer_deadline = -inf
         self._coordinators = tuple(coordinators)
         self._known_coordinators = set(coordinators)
@@ -148,6 +159,11 @@ class CoordinatorLink:
     @property
     def has_drain_timed_out(self) -> bool:
         return self._now >= self._stop_deadline
+
+    @property
+    def max_link_rate(self) -> float:
+        """In bytes per second, if a recent probe has missed its target rate."""
+        return self._missed_rate if self._now - self._missed_rate_time < LINK_RATE_SECONDS else inf
 
     def have_former_leases_expired(self, is_writer: bool) -> bool:
         """For the driver: whether no evicted node can still disturb a file writer, or a user's effects."""
@@ -246,6 +262,9 @@ class CoordinatorLink:
                     self._network.send(address, FindLeader())
         if now >= self._commit_deadline:
             self._send_commit_request()
+        if self._probe is not None:
+            self._probe.handle_tick(now)
+            self._report_finished_probe(self._probe)
 
     def handle_link_failure(self, peer: str, now: float) -> None:
         self._connected_coordinators.discard(peer)
@@ -273,6 +292,14 @@ class CoordinatorLink:
             case Pong():
                 if self._leader is not None:
                     self._network.send(self._leader, PeerReached(peer, message.check_time))
+            case MeasureLink():
+                self._probe = LinkProbe(message, self._network, self.count_interface_bytes, now)
+            case ProbeRequest():
+                self._network.send(peer, ProbeReply(message.number, message.padding))
+            case ProbeReply():
+                if self._probe is not None:
+                    self._probe.handle_reply(peer, message, now)
+                    self._report_finished_probe(self._probe)
             case LeaderContact():
                 self._handle_leader_contact(peer, message)
             case NotLeader():
@@ -292,6 +319,13 @@ class CoordinatorLink:
                 self._close()
                 return message
         return None
+
+    def _report_finished_probe(self, probe: LinkProbe) -> None:
+        if probe.is_finished:
+            self._probe, self._missed_rate_time = None, self._now
+            self._missed_rate = probe.rate if probe.rate < probe.request.target_rate else inf
+            if self._leader is not None:
+                self._network.send(self._leader, LinkMeasured(probe.request.number, probe.rate))
 
     def _handle_leader_contact(self, peer: str, message: LeaderContact) -> None:
         if self._leader is not None and message.term < self._term:

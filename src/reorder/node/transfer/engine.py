@@ -39,6 +39,7 @@ class TransferEngine:
     def __init__(
         self, context: EpochContext, restored_keys: set[BlockKey], partial_copies: PartialCopies
     ) -> None:
+        self._context = context
         self._store = context.store
         self.events: EventQueue = deque()
         """Events that the next call of advance routes."""
@@ -54,6 +55,13 @@ class TransferEngine:
     @property
     def pending_copy_count(self) -> int:
         return self._replicator.pending_count + self.repair.pending_count
+
+    def count_transfer_hosts(self) -> int:
+        """Return the number of other hosts with which a lease is open, in either direction."""
+        if not (peers := self._server.get_reading_peers() | self._fetcher.get_leasing_peers()):
+            return 0
+        hosts = {member.host for member in self._context.view.members if member.address in peers}
+        return len(hosts - {self._context.member.host})
 
     def handle_message(self, peer: str, message: Message) -> None:
         match message:
@@ -84,6 +92,7 @@ class TransferEngine:
         self._server.close_peer_pulls(peer)
 
     def handle_tick(self, now: float, is_repair_stalled: bool) -> None:
+        self._context.health.transfer_host_count = self.count_transfer_hosts()
         self.repair.handle_tick(now)
         self._replicator.handle_tick(now, is_repair_stalled)
 

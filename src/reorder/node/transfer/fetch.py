@@ -175,6 +175,9 @@ class BlockFetcher:
         transfer.consumers[consumer] = None
         return transfer
 
+    def get_leasing_peers(self) -> set[str]:
+        return {request.owner.address for request in self._requests.values() if request.lease is not None}
+
     def keep_arrived_parts(self, transfer: Transfer) -> None:
         """The epoch has ended, and the next may copy the whole block of transfer again."""
         if transfer.read is not None:

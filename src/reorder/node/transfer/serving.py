@@ -47,6 +47,9 @@ class BlockServer:
         self._waiters = waiters
         self._open_pulls: dict[tuple[str, int], OpenPull] = {}
 
+    def get_reading_peers(self) -> set[str]:
+        return {request.peer for request in self._open_pulls.values() if request.lease is not None}
+
     def handle_pull(self, peer: str, pull: Pull) -> None:
         request = self._open_pulls[peer, pull.request_id] = OpenPull(peer, pull)
         if pull.is_copy and (aliases := self._store.get_aliases(pull.key, MAX_ALIAS_COUNT)):
