@@ -1,17 +1,27 @@
 """Hosts with a slow link, and nodes that are evicted repeatedly, in simulated time."""
 
 from itertools import count
+from math import inf
 
+import numpy as np
 import pytest
 
+import reorder as ro
 from reorder.coordinator.eviction_history import STABLE_SECONDS
+from reorder.coordinator.handover import COMMIT_TIMEOUT
 from reorder.coordinator.health import IDLE_SECONDS
+from reorder.node.scheduling import migration
 from reorder.protocol.cluster import Cut
 from reorder.protocol.coordination import ProbeRequest
+from reorder.protocol.link import CoordinatorLink
 from reorder.protocol.version import Placement, Version
 from tests.simulation.link_clients import LinkCluster
 from tests.simulation.network import SlowLink
+from tests.simulation.node_adapter import BULK_READ_CONSTANTS
 from tests.simulation.test_coordinator_handover import report_repaired
+from tests.simulation.test_effect_pause import CountedRun
+from tests.simulation.test_stale_effects import TILE_COUNT, launch_tiles
+from tests.support import mark_long_seeds
 
 SLOW_RATE = 4e6
 
@@ -202,3 +212,62 @@ def test_node_does_not_wait_if_its_copies_are_needed(have_others_copies):
     cluster.nodes[1].process.resume()
     cluster.scheduler.run_for(3)
     assert ("node-1" in record.members) != have_others_copies
+
+
+def test_broken_link_is_not_a_slow_one():
+    cluster = start_cluster()
+    names = [node.name for node in cluster.nodes.values()]
+    cluster.network.partition([names.pop(1)], names)
+    report_transfers(cluster, 1)
+    assert count_epochs(cluster, 60) == 0
+
+
+@pytest.mark.parametrize("seed", mark_long_seeds(range(4), 1))
+def test_draining_node_whose_links_break_is_evicted(seed):
+    run = CountedRun(seed, domain_count=3)
+    with run.connect(mode="deferred") as session:
+        values = ro.arange(TILE_COUNT, chunks=1) + 0
+        session.sync()
+        node, *others = run.cluster.nodes.values()
+        run.cluster.network.partition([node.member.address], [other.member.address for other in others])
+        node.start_drain()
+        run.backend.sleep(40)
+        assert node.member not in run.backend.core.view.members
+        assert values.compute().tolist() == list(range(TILE_COUNT))
+
+
+@pytest.mark.parametrize("seed", mark_long_seeds(range(6), 1))
+def test_demotion_of_a_slow_link_repeats_no_effect_and_reads_no_block_from_it(seed, monkeypatch):
+    for replacement in BULK_READ_CONSTANTS:
+        monkeypatch.setattr(*replacement)
+    run, expected = CountedRun(seed, domain_count=3), np.arange(48 * 48).reshape(48, 48)
+    with run.connect() as session:
+        values = ro.asarray(expected, chunks=(4, -1))
+        session.sync()
+        link = run.cluster.network.slow_links["node:1"] = SlowLink(SLOW_RATE, read_bytes=4e6)
+        while not run.get_draining_ids():
+            transposed = values.rechunk((-1, 4)) + 1
+            run.launch_effects(seconds=0)
+            session.sync()
+        assert run.get_draining_ids() == ["node-1"]
+        link.read_bytes = inf
+        run.launch_effects(seconds=0)
+        run.cluster.run_until(run.cluster.is_repaired)
+        assert np.array_equal(transposed.compute(), expected + 1)
+
+
+@pytest.mark.parametrize("is_link_slow", [False, True])
+def test_kept_result_crosses_a_slow_link_only_if_that_is_faster_than_its_task(is_link_slow, monkeypatch):
+    run, sent_records = CountedRun(0, domain_count=3), []
+    encode_result = migration.encode_cached_result
+    monkeypatch.setattr(
+        migration, "encode_cached_result", lambda result: sent_records.append(result) or encode_result(result)
+    )
+    monkeypatch.setattr(CoordinatorLink, "max_link_rate", 0.1 if is_link_slow else inf)
+    with run.connect(mode="deferred") as session:
+        result = launch_tiles(side_effects=False, seconds=COMMIT_TIMEOUT / 1.5)
+        run.backend.sleep(1)
+        run.cluster.nodes["node-1"].start_drain()
+        session.sync()
+        assert result.compute().shape == (TILE_COUNT,)
+    assert bool(sent_records) != is_link_slow

@@ -122,7 +122,7 @@ class Leader:
         elif isinstance(request, PeerReached):
             self._membership.handle_peer_reached(peer, request, now)
         elif isinstance(request, LinkMeasured):
-            self._handover.link_health.handle_result(peer, request, now)
+            self._membership.handle_link_result(peer, request, now)
         elif isinstance(request, DetachRequest):
             self._membership.handle_detach(peer)
             self._propose_epoch()

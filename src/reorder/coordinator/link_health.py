@@ -100,9 +100,17 @@ class LinkHealthMonitor:
         link = self._links.setdefault(candidate.host, _HostLink(candidate))
         if link.success_time > since and not link.is_slow:
             return True
+        is_first_call = link.candidate_time < since
         link.member, link.candidate_time = candidate, now
         if not link.is_slow:
             link.probe_time = -inf
+            if is_first_call:  # A probe from before the eviction may never be answered.
+                self._probes = {
+                    address: probe
+                    for address, probe in self._probes.items()
+                    if probe.link is not link and address != candidate.address
+                }
+                self._probe_link(link, now)
         return link.is_slow
 
     def handle_result(self, peer: str, result: LinkMeasured, now: float) -> None:
@@ -208,7 +216,7 @@ class LinkHealthMonitor:
         elif len(peers) < 2:  # No other link can be compared with it.
             link.record_success(SUSPECT_PROBE_INTERVAL, now)
         else:
-            link.reference_rates, link.reference_time = [], now + REFERENCE_DELAY
+            link.failed_rate, link.reference_rates, link.reference_time = None, [], now + REFERENCE_DELAY
             rate = self._reference_rate if now < self._reference_deadline else MAX_REFERENCE_RATE
             self._send_probe(
                 link,

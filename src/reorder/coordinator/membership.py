@@ -17,7 +17,7 @@ from reorder.coordinator.record import EpochPlan, Record, StartEpoch
 from reorder.coordinator.repair import RepairTracker
 from reorder.coordinator.session import CONFLICT_TIMEOUT, SUSPECT_TIMEOUT, PeerSession, find_software_mismatch
 from reorder.protocol.cluster import Member
-from reorder.protocol.coordination import DriverHeartbeat, Heartbeat, NodeHeartbeat, PeerReached
+from reorder.protocol.coordination import DriverHeartbeat, Heartbeat, LinkMeasured, NodeHeartbeat, PeerReached
 from reorder.protocol.network import Network
 
 SCAN_INTERVAL = 0.1
@@ -175,6 +175,11 @@ class Membership:
         self._links.checker.handle_success(peer, message)
         if message.address in self._candidates:
             self._verify_candidate(self._candidates[message.address], now)
+
+    def handle_link_result(self, peer: str, result: LinkMeasured, now: float) -> None:
+        self._handover.link_health.handle_result(peer, result, now)
+        if peer in self._candidates and self._candidates[peer].node_id not in self._record.members:
+            self._verify_candidate(self._candidates[peer], now)
 
     def handle_detach(self, peer: str) -> None:
         self._end_session(peer)

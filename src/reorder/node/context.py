@@ -4,6 +4,7 @@ import logging
 from collections.abc import Callable, Iterable, Iterator
 from functools import cached_property
 from itertools import chain
+from math import inf
 
 from msgspec import Struct
 
@@ -58,6 +59,10 @@ class EpochContext:
         self.bulk = bulk
         self.report_suspect = report_suspect
         """Like request_epoch, and name the address of a member that this node cannot reach."""
+        self.get_link_rate: Callable[[], float] = lambda: inf
+        """See CoordinatorLink.max_link_rate."""
+        self.unreachable_peers: set[str] = set()
+        """Those whose link failed in this node's previous epoch."""
         self.is_current = True
         """False once the epoch has ended. An I/O completion then only releases what it holds."""
         self.tree = RetireTree(self.network, view.epoch, [member.address for member in view.members], index)

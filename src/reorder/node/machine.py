@@ -296,6 +296,7 @@ class NodeMachine:
         self.health.running_count = len(attempts)
         self.health.finished_block_tasks = self._scheduler.finished_count
         self.health.oldest_sequence = self._scheduler.get_oldest_sequence() if self._epoch else 0
+        self.health.transfer_host_count = self._epoch.transfers.count_transfer_hosts() if self._epoch else 0
         self.health.received_bytes = self.traffic.total_bytes
         return encode_health(self.health)
 
@@ -342,22 +343,25 @@ class NodeMachine:
         self._store.set_epoch(view.epoch)
         self.traffic.handle_view(view)
         self._executors.set_dispatch_level(view.dispatch_level)
+        failed_peers: set[str] = set()
         if self._epoch is not None:
+            failed_peers = self._epoch.context.network.failed_peers
             self._epoch.context.is_current = False
             self._perform_actions(self._scheduler.end_epoch())
             self._epoch.transfers.close()
         self.view, self._epoch = view, None
         if self.member in view.members:
-            self._begin_epoch(view, view.members.index(self.member))
+            self._begin_epoch(view, view.members.index(self.member), failed_peers)
         early_messages, self._early_messages = self._early_messages, []
         for peer, message in early_messages:
             self.handle_message(peer, message, 0.0)
 
-    def _begin_epoch(self, view: View, index: int) -> None:
+    def _begin_epoch(self, view: View, index: int, failed_peers: set[str]) -> None:
         report_suspect = partial(self.link.report_suspect, view.epoch)
         context = EpochContext(
             view, index, self._network, self._bulk, self._store, report_suspect, self.health
         )
+        context.get_link_rate, context.unreachable_peers = lambda: self.link.max_link_rate, failed_peers
         self._store.set_loss_handler(
             partial(context.request_epoch, "a segment has become unusable or readable")
         )

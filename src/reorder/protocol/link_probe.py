@@ -20,7 +20,10 @@ InterfaceCounter = Callable[[], list[int]]
 
 
 class LinkProbe:
-    """Tries the peers of request in turn, until it has reached the target rate."""
+    """Tries the peers of request in turn, until it has reached the target rate.
+
+    It does not finish without any reply, because a link that is broken needs an eviction and no demotion.
+    """
 
     def __init__(
         self, request: MeasureLink, network: Network, count_interface_bytes: InterfaceCounter, now: float
@@ -28,6 +31,7 @@ class LinkProbe:
         self.request = request
         self.rate = 0.0
         """In bytes per second."""
+        self._has_reply = False
         self._network = network
         self._count_interface_bytes = count_interface_bytes
         self._peers = deque(request.addresses)
@@ -35,10 +39,13 @@ class LinkProbe:
 
     @property
     def is_finished(self) -> bool:
-        return self.rate >= self.request.target_rate or not self._peers
+        return self.rate >= self.request.target_rate or (self._has_reply and not self._peers)
 
     def handle_reply(self, peer: str, reply: ProbeReply, now: float) -> None:
-        if (peer, reply.number) != (self._peers[0], self.request.number):
+        if reply.number != self.request.number:
+            return
+        self._has_reply = True
+        if not self._peers or peer != self._peers[0]:
             return
         self._outstanding_count -= 1
         self._reply_times.append(now)
@@ -51,13 +58,13 @@ class LinkProbe:
             self._send_message()
 
     def handle_tick(self, now: float) -> None:
-        if (seconds := now - self._start_time) < SECONDS_PER_PEER:
+        if not self._peers or (seconds := now - self._start_time) < SECONDS_PER_PEER:
             return
         if len(byte_counts := self._count_interface_bytes()) == len(self._start_byte_counts):
             pairs = zip(self._start_byte_counts, byte_counts, strict=True)
             self.rate = max([self.rate, *((count - start_count) / seconds for start_count, count in pairs)])
         self._peers.popleft()
-        if not self.is_finished:
+        if self._peers and not self.is_finished:
             self._begin_attempt(now)
 
     def _begin_attempt(self, now: float) -> None:

@@ -7,10 +7,11 @@ message that is lost ends the epoch, and the results that had not moved are then
 
 from collections.abc import Callable
 from functools import partial
+from math import inf, prod
 
 from reorder.node.context import EpochContext
 from reorder.node.scheduling.issue import IssueQueue
-from reorder.node.scheduling.reuse import KeptResults, decode_cached_result, encode_cached_result
+from reorder.node.scheduling.reuse import KeptResult, KeptResults, decode_cached_result, encode_cached_result
 from reorder.node.scheduling.states import (
     CANCELLED,
     DETACHED,
@@ -24,6 +25,7 @@ from reorder.node.scheduling.task import (
 )
 from reorder.node.transfer.unnamed_buffers import BufferExchange
 from reorder.protocol.cluster import View
+from reorder.protocol.grid import get_region_shape
 from reorder.protocol.messages import Location
 from reorder.protocol.result_transfer import ResultHeader, ResultRequest, ResultsExhausted
 from reorder.storage.interface import Buffer, StorageFullError
@@ -39,6 +41,14 @@ class _OutgoingResult:
         self.squash_count = squash_count
         self.buffers = buffers
         self.memories: list[memoryview] = []
+
+
+def _is_transfer_profitable(cached: KeptResult, buffers: list[Buffer], link_rate: float) -> bool:
+    """On a slow link, running a task again can be faster. One that may have side effects must not."""
+    tile_count = prod(get_region_shape(cached.block[1]))
+    running_seconds = cached.cost.tile_seconds * tile_count if cached.cost else 0.0
+    byte_count = sum(buffer.nbytes for buffer in buffers)
+    return link_rate == inf or not cached.is_reproducible or byte_count <= link_rate * running_seconds
 
 
 class ResultSender:
@@ -71,6 +81,9 @@ class ResultSender:
             peer, request = self._requests.popitem()
             if (taken := self._cache.take_result(set(request.shards))) is None:
                 self._context.network.send(peer, ResultsExhausted(request.epoch))
+            elif not _is_transfer_profitable(*taken, self._context.get_link_rate()):
+                self._context.release_buffers(taken[1])
+                self._requests[peer] = request
             else:
                 cached, buffers = taken
                 record = encode_cached_result(cached)
@@ -159,6 +172,8 @@ def _find_moved_shards(context: EpochContext, previous_view: View | None) -> dic
     """Return the shards whose primary this node has become, by the address of their previous one.
 
     Without the view of the previous epoch, that can be any other present or former holder.
+    A peer whose link has just failed is omitted: the wait for it delays the report of the repair, without
+    which the leader cannot evict it.
     """
     view = context.view
     shards_by_peer: dict[str, list[int]] = {}
@@ -170,6 +185,10 @@ def _find_moved_shards(context: EpochContext, previous_view: View | None) -> dic
             indices = view.shards[shard].holders + view.shards[shard].former_holders
             members = [view.members[index] for index in indices if view.epoch > 1]
         for member in members:
-            if member != context.member and member in view.members:
+            if (
+                member != context.member
+                and member in view.members
+                and member.address not in context.unreachable_peers
+            ):
                 shards_by_peer.setdefault(member.address, []).append(shard)
     return shards_by_peer

@@ -92,7 +92,6 @@ class TransferEngine:
         self._server.close_peer_pulls(peer)
 
     def handle_tick(self, now: float, is_repair_stalled: bool) -> None:
-        self._context.health.transfer_host_count = self.count_transfer_hosts()
         self.repair.handle_tick(now)
         self._replicator.handle_tick(now, is_repair_stalled)
 
