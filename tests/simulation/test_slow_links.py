@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 import reorder as ro
+from reorder.coordinator import handover
 from reorder.coordinator.eviction_history import STABLE_SECONDS
-from reorder.coordinator.handover import COMMIT_TIMEOUT
 from reorder.coordinator.health import IDLE_SECONDS
 from reorder.node.scheduling import migration
 from reorder.protocol.cluster import Cut
@@ -20,7 +20,7 @@ from tests.simulation.network import SlowLink
 from tests.simulation.node_adapter import BULK_READ_CONSTANTS
 from tests.simulation.test_coordinator_handover import report_repaired
 from tests.simulation.test_effect_pause import CountedRun
-from tests.simulation.test_stale_effects import TILE_COUNT, launch_tiles
+from tests.simulation.test_stale_effects import TILE_COUNT, EffectRun, launch_tiles
 from tests.support import mark_long_seeds
 
 SLOW_RATE = 4e6
@@ -258,16 +258,17 @@ def test_demotion_of_a_slow_link_repeats_no_effect_and_reads_no_block_from_it(se
 
 @pytest.mark.parametrize("is_link_slow", [False, True])
 def test_kept_result_crosses_a_slow_link_only_if_that_is_faster_than_its_task(is_link_slow, monkeypatch):
-    run, sent_records = CountedRun(0, domain_count=3), []
+    run, sent_records = EffectRun(0, mean_task_time=100, domain_count=3), []
     encode_result = migration.encode_cached_result
     monkeypatch.setattr(
         migration, "encode_cached_result", lambda result: sent_records.append(result) or encode_result(result)
     )
+    monkeypatch.setattr(handover, "COMMIT_TIMEOUT", 1.0)
     monkeypatch.setattr(CoordinatorLink, "max_link_rate", 0.1 if is_link_slow else inf)
     with run.connect(mode="deferred") as session:
-        result = launch_tiles(side_effects=False, seconds=COMMIT_TIMEOUT / 1.5)
-        run.backend.sleep(1)
-        run.cluster.nodes["node-1"].start_drain()
+        result = launch_tiles(side_effects=False, seconds=0, slow=[(TILE_COUNT - 1,)])
+        run.backend.sleep(6)
+        next(node for node in run.cluster.nodes.values() if not node.executions).start_drain()
         session.sync()
         assert result.compute().shape == (TILE_COUNT,)
     assert bool(sent_records) != is_link_slow
