@@ -19,6 +19,7 @@ from reorder.array.core.creation import asarray, normalize_shape
 from reorder.array.core.lazy_results import count_output_bytes, defer_kernel
 from reorder.array.core.lowering import convert_input, create_array, find_session, load_input
 from reorder.array.core.redistribution import get_policy
+from reorder.array.core.scratch_results import export_unfit_result
 from reorder.array.core.views import broadcast_expression, make_broadcast_view
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import TaskContext
@@ -154,6 +155,7 @@ class Generator:
             if results is None:
                 loop, kernel = launch.plan_loop(tiles, operands), pack_importable(sampler)
                 results = launch.add_stage(loop, kernel, operands, outputs, per_tile=True, takes_context=True)
+                export_unfit_result(launch)
             return create_array(launch, results[0], (*tiles, *make_single_tile(vector_shape)))
 
     def choice(

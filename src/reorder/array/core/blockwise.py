@@ -72,7 +72,13 @@ def choose_loop_tiles(inputs: Sequence[tuple[Tiled | Input, Labels]], loop_label
     merged = tuple(
         chunks for label, chunks in zip(labels, largest.tiles, strict=True) if label not in loop_labels
     )
-    return subdivide_tiles(tiles, count_tiles(merged))
+    # Tiles that differ only along an axis that largest lacks would each read the same part of it.
+    spanned = {label for label, length in zip(labels, largest.shape, strict=True) if length > 1}
+    axes = [axis for axis, label in enumerate(loop_labels) if label in spanned] or range(len(tiles))
+    parts = dict(
+        zip(axes, subdivide_tiles(tuple([tiles[axis] for axis in axes]), count_tiles(merged)), strict=True)
+    )
+    return tuple([parts.get(axis, chunks) for axis, chunks in enumerate(tiles)])
 
 
 def make_operands(inputs: Sequence[tuple[Tiled, Labels]], loop_labels: Labels) -> list[Operand]:

@@ -21,7 +21,7 @@ from reorder.driver.frontend.node_storage import NodeOverflowError
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.errors import ScratchConflictError, UnrepeatableResultError
-from reorder.primitives.expressions import Expression, has_rechunk
+from reorder.primitives.expressions import Expression
 from reorder.primitives.payload import Payload
 from reorder.primitives.stage import Operand, make_identity_axes
 from reorder.primitives.tiling import get_tile_elements
@@ -83,8 +83,7 @@ def _choose_retention(launch: Launch, kernel: Payload, plan: StagePlan) -> Reten
     retention = choose_retention(launch, kernel, plan[0], operands, nbytes, can_export)
     if retention is Retention.VALUES and should_forward_spilled_result(launch, nbytes):
         return Retention.DIGESTS if try_forwarding(launch, kernel, operands) else retention
-    if retention is Retention.VALUES and any(has_rechunk(operand.expression) for operand in operands):
-        launch.checks_node_storage = True
+    launch.checks_node_storage = retention is Retention.VALUES
     return retention
 
 

@@ -14,7 +14,7 @@ from reorder.array.core.formulas import can_defer_functions, defer_functions
 from reorder.array.core.graphs import fold_expression, should_fold
 from reorder.array.core.kernel_graphs import fold_kernels
 from reorder.array.core.reading import check_gather_size, evaluate_on_driver
-from reorder.array.core.redistribution import get_policy, plan_blocks, store_tiles
+from reorder.array.core.redistribution import can_store_tiles, get_policy, plan_blocks, store_tiles
 from reorder.array.core.scratch_results import export_unfit_expression
 from reorder.array.core.views import broadcast_expression
 from reorder.driver.call_site import raises_on_floating_point
@@ -155,10 +155,9 @@ def evaluate_array(launch: Launch, expression: Expression, tiles: Grid) -> Array
 
 def keep_unstored(launch: Launch, expression: Expression, tiles: Grid) -> Expression | None:
     """If the value of expression does not fit, return a form of it that is streamed like a file."""
-    policy = get_policy(launch)
     if has_source(expression) or expression.dtype.hasobject or launch.fallible:
         return None
-    if policy.can_store(get_nbytes(expression)) or not can_defer_functions(expression):
+    if can_store_tiles(launch, expression, tiles) or not can_defer_functions(expression):
         return None
     return make_streamed(defer_functions(expression, launch.origin), tiles)
 

@@ -11,6 +11,7 @@ The rules:
 from collections.abc import Sequence
 from math import prod
 
+from reorder.driver.frontend.node_storage import PlannedResult
 from reorder.driver.frontend.result_cache import WORKING_SET_FACTOR
 from reorder.driver.frontend.session import Session
 from reorder.primitives.expressions import (
@@ -88,15 +89,38 @@ class MaterializationPolicy:
             or session.admission.reclaim_storage(nbytes)
         )
 
-    def can_store_blocks(self, expression: Expression, blocks: Grid, placement: Placement) -> bool:
+    def is_far_below_capacity(self, nbytes: int) -> bool:
+        """Return whether results of nbytes fit wherever their blocks are placed. A prediction assumes so."""
+        return (
+            self._session.queue.is_predicting or nbytes <= UNCHECKED_FRACTION * self._session.get_free_bytes()
+        )
+
+    def can_store_blocks(
+        self, expression: Expression, blocks: Grid, placement: Placement, is_shuffled: bool = False
+    ) -> bool:
         """Like can_store for a copy of expression, but each node must also have space for its blocks."""
         session, nbytes = self._session, get_nbytes(expression)
         if not self.can_store(nbytes):
             return False
-        if session.queue.is_predicting or nbytes <= UNCHECKED_FRACTION * session.get_free_bytes():
+        if self.is_far_below_capacity(nbytes):
             return True
         result = Version(VersionSerial(0), encode_dtype(expression.dtype), blocks, placement)
-        return session.admission.reclaim_node_storage(result, set(get_versions(expression)))
+        return session.admission.reclaim_node_storage(
+            PlannedResult(result, 1, is_shuffled), set(get_versions(expression))
+        )
+
+    def can_store_derived(self, nbytes: int, operands: Sequence[Expression]) -> bool:
+        """Like can_store_blocks, for results of nbytes with the layout of their largest stored input."""
+        session = self._session
+        if not self.can_store(nbytes):
+            return False
+        if self.is_far_below_capacity(nbytes):
+            return True
+        inputs = {version for operand in operands for version in get_versions(operand)}
+        largest = max(inputs, key=lambda version: (version.nbytes, version.serial), default=None)
+        if largest is None or 2 * largest.nbytes < nbytes or nbytes <= MAX_SMALL_RESULT_BYTES:
+            return True
+        return session.admission.reclaim_node_storage(PlannedResult(largest, nbytes / largest.nbytes), inputs)
 
     def can_store_with_temporary(self, nbytes: int) -> bool:
         """Like can_store, for a result of nbytes and a temporary of the same size, which has no backup."""
@@ -109,7 +133,9 @@ class MaterializationPolicy:
         """
         if nbytes <= MAX_SMALL_RESULT_BYTES or nbytes <= RESULT_FRACTION * self._session.get_free_bytes():
             return True
-        return bool(operands) and not any(map(has_source, operands)) and self.can_store(nbytes)
+        return (
+            bool(operands) and not any(map(has_source, operands)) and self.can_store_derived(nbytes, operands)
+        )
 
     def would_spill(self, nbytes: int) -> bool:
         return nbytes > self._session.channel.limits.memory_bytes

@@ -45,6 +45,14 @@ def plan_blocks(launch: Launch, expression: Expression, tiles: Grid) -> tuple[Lo
     return loop, get_output_blocks(loop, axes, expression.shape)
 
 
+def can_store_tiles(launch: Launch, expression: Expression, tiles: Grid) -> bool:
+    """Return whether the value of expression fits in the cluster, and its blocks fit on their nodes."""
+    if (policy := get_policy(launch)).is_far_below_capacity(get_nbytes(expression)):
+        return True
+    loop, blocks = plan_blocks(launch, expression, tiles)
+    return policy.can_store_blocks(expression, blocks, loop.placement)
+
+
 def store_file_chunks(launch: Launch, expression: Expression, tiles: Grid) -> Stored:
     """Return the file-backed expression stored in blocks of whole chunks, for a shuffle."""
     loop = plan_buffer_loop(launch.session.cluster_shape, expression, tiles, launch.origin.launch_index)

@@ -3,11 +3,11 @@
 from collections.abc import Container, Sequence
 from typing import cast
 
-from reorder.array.core.redistribution import get_policy, plan_blocks
+from reorder.array.core.redistribution import can_store_tiles, get_policy, plan_blocks
 from reorder.driver.core.limits import USABLE_STORAGE_FRACTION
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch
-from reorder.primitives.expressions import Expression, Source, get_nbytes, iterate_nodes
+from reorder.primitives.expressions import Expression, Source, iterate_nodes
 from reorder.primitives.payload import Payload
 from reorder.primitives.recomputation import get_digest_version, is_recomputed
 from reorder.primitives.stage import Operand
@@ -87,7 +87,7 @@ def export_unfit_result(launch: Launch) -> bool:
 
 def export_unfit_expression(launch: Launch, expression: Expression, tiles: Grid) -> Expression | None:
     """Evaluate expression into scratch, if there is one and its value cannot be stored."""
-    if not _get_session(launch).scratch.is_enabled or get_policy(launch).can_store(get_nbytes(expression)):
+    if not _get_session(launch).scratch.is_enabled or can_store_tiles(launch, expression, tiles):
         return None
     return _export_expression(launch, expression, tiles)
 

@@ -25,7 +25,7 @@ from reorder.array.core.lowering import (
     store_expression,
 )
 from reorder.array.core.materialization import MaterializationPolicy
-from reorder.array.core.redistribution import get_policy
+from reorder.array.core.redistribution import can_store_tiles, get_policy
 from reorder.array.core.safety import is_safe_cast
 from reorder.array.core.scratch_results import export_unfit_expression
 from reorder.array.core.views import (
@@ -81,7 +81,7 @@ def should_keep_patches(base: Expression) -> bool:
 def can_store_write(launch: Launch, base: Expression, region: Region) -> bool:
     """Return whether the blocks fit that a write to region of base replaces."""
     nbytes = _count_block_bytes(base, region) if type(base) is Stored else get_nbytes(base)
-    return get_policy(launch).can_store(nbytes)
+    return get_policy(launch).can_store_derived(nbytes, [base])
 
 
 def merge_patches(array: Array) -> None:
@@ -205,10 +205,17 @@ def _store_if_fitting(
     if type(result) is Stored and not target.views:
         return result
     can_share_blocks = region is not None and type(current.expression) is Stored
-    if not (can_share_blocks or result.dtype.hasobject or get_policy(launch).can_store(get_nbytes(result))):
+    if not (can_share_blocks or result.dtype.hasobject or can_store_tiles(launch, result, current.tiles)):
         return None
     stored = store_expression(launch, result, current.tiles, written_region=region, base=current.expression)
-    if can_share_blocks and type(stored) is Stored and not can_admit_stages(launch, [stored]):
+    if (
+        can_share_blocks
+        and type(stored) is Stored
+        and not (
+            can_admit_stages(launch, [stored])
+            and get_policy(launch).can_store_derived(launch.stages[-1].get_allocated_bytes(), [result])
+        )
+    ):
         launch.stages.pop()
         return None
     return stored

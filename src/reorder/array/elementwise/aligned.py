@@ -9,6 +9,7 @@ import numpy as np
 
 from reorder.array.core.array import Array
 from reorder.array.core.lowering import MAX_SAFE_TILE_RUNS
+from reorder.array.core.materialization import UNCHECKED_FRACTION
 from reorder.driver.frontend.aligned import launch_aligned_map
 from reorder.driver.launch import Register
 from reorder.primitives.expressions import Literal
@@ -49,7 +50,7 @@ def try_aligned_launch(
         return None
     if sum(map(len, tiles := first.tiles)) > MAX_SAFE_TILE_RUNS:
         return None
-    if first.size * dtype.itemsize > first.session.get_free_bytes():
+    if first.size * dtype.itemsize > UNCHECKED_FRACTION * first.session.get_free_bytes():
         return None  # The policy can keep the result as an expression.
     target = None if out is None else out.register
     register = launch_aligned_map(

@@ -281,7 +281,8 @@ def contract_arrays(
         NEGLIGIBLE_ELEMENTS, session.cluster_shape.max_block_elements
     )
     nbytes = _count_elements(output_labels, sizes) * dtype.itemsize
-    if has_one_large_operand and not MaterializationPolicy(session).can_store(nbytes):
+    expressions = [value.get_expression() for value in values if isinstance(value, Array)]
+    if has_one_large_operand and not MaterializationPolicy(session).can_store_derived(nbytes, expressions):
         # BLAS rounds by the shape of its operands, so the result is computed again in the same tiles.
         kernel = pack_kernel(evaluate_einsum, tuple(subscripts), output, dtype)
         return apply_blockwise(

@@ -32,7 +32,9 @@ def rechunk(
         if tiles != array.tiles and not array.dtype.hasobject and not _is_expanded(array):
             # If a copy does not fit, tasks read the new tiles from the old blocks.
             loop, blocks = plan_blocks(launch, expression, tiles)
-            if not has_source(expression) and policy.can_store_blocks(expression, blocks, loop.placement):
+            if not has_source(expression) and policy.can_store_blocks(
+                expression, blocks, loop.placement, is_shuffled=True
+            ):
                 return create_array(launch, redistribute(launch, expression, tiles), tiles)
             if policy.is_amplified(expression, blocks):
                 if policy.can_keep(expression):

@@ -2,6 +2,8 @@
 
 import gc
 from collections.abc import Collection
+from functools import partial
+from heapq import nlargest
 from typing import NoReturn
 
 from reorder.driver.core.limits import USABLE_STORAGE_FRACTION, can_overlap
@@ -11,13 +13,14 @@ from reorder.driver.frontend.atomic import apply_steps
 from reorder.driver.frontend.batch import LogRecord, continues_chain, count_bytes_per_copy
 from reorder.driver.frontend.faults import FaultHistory, make_fault
 from reorder.driver.frontend.inventory import describe_largest_arrays
-from reorder.driver.frontend.node_storage import NodeOverflowError, exceeds_node_storage
+from reorder.driver.frontend.node_storage import NodeOverflowError, PlannedResult, exceeds_node_storage
 from reorder.driver.frontend.registers import Retention
 from reorder.driver.frontend.result_cache import WORKING_SET_FACTOR
 from reorder.driver.frontend.submission import LaunchQueue
 from reorder.driver.frontend.waiting import Waiter
 from reorder.driver.launch import Launch, Origin
 from reorder.errors import ClusterMemoryError
+from reorder.primitives.expressions import get_versions, has_rechunk
 from reorder.primitives.repeated_work import describe_excess_work
 from reorder.protocol.cluster import View
 from reorder.protocol.version import Version
@@ -27,6 +30,8 @@ MAX_LAUNCH_PAYLOAD_BYTES = 896 << 20
 MAX_WINDOW_PAYLOAD_BYTES = 64 << 20
 PAYLOAD_MEMORY_DIVISOR = 8
 """Every node holds all payloads in the window, in at most this fraction of its memory_limit."""
+MAX_PLACED_VERSIONS = 16
+"""Of the live arrays, when the storage of each node is predicted. The others count as evenly placed."""
 SHARD_RETURN_TIMEOUT = 10.0
 """A member that is being drained, or whose disk has failed, does not get its shards back."""
 
@@ -188,29 +193,41 @@ class Admission:
             self._waiter.wait_for_level(SyncLevel.COMMITTED)
         return has_keys
 
-    def reclaim_node_storage(self, result: Version, inputs: Collection[Version], new_bytes: int = 0) -> bool:
+    def reclaim_node_storage(
+        self, result: PlannedResult, inputs: Collection[Version], new_bytes: int = 0
+    ) -> bool:
         """Like reclaim_storage, for the blocks of result on each node. new_bytes of inputs are new too."""
         channel = self._queue.channel
 
-        def has_space(is_rest_even: bool) -> bool:
+        def has_space(versions: Collection[Version], is_rest_even: bool) -> bool:
             if (view := channel.view) is None or not any(shard.holders for shard in view.shards):
                 return True
             stored_bytes = channel.stored_bytes + self._queue.get_unretired_load().nbytes + new_bytes
-            return not exceeds_node_storage(view, result, inputs, stored_bytes, is_rest_even)
+            return not exceeds_node_storage(view, result, versions, stored_bytes, is_rest_even)
 
-        if has_space(is_rest_even=False):
+        if has_space(inputs, is_rest_even=False):
             return True
         # A commit would copy a version that the next line may replace, and could itself overfill a node.
         self._waiter.wait_for_level(SyncLevel.OBSERVABLE)
-        return has_space(is_rest_even=True) or (self._free_withheld_arrays() and has_space(is_rest_even=True))
+        values = [register.value for register in self._queue.registers.get_registers()]
+        live = {version for value in values if value is not None for version in value.versions}
+        largest = nlargest(MAX_PLACED_VERSIONS, live, key=lambda version: (version.nbytes, version.serial))
+        has_even_space = partial(has_space, {*inputs, *largest}, is_rest_even=True)
+        return has_even_space() or (self._free_withheld_arrays() and has_even_space())
 
     def check_node_storage(self, launch: Launch) -> None:
         """Raise NodeOverflowError if the results of launch, as its passes place them, overfill a node."""
         versions = {version: None for _, value in launch.writes for version in value.versions}
         nbytes = sum(version.nbytes for version in versions)
-        if not self._queue.is_predicting and nbytes > self.get_free_bytes() / WORKING_SET_FACTOR:
+        free_bytes = self.get_free_bytes()
+        if not self._queue.is_predicting and free_bytes / WORKING_SET_FACTOR < nbytes <= free_bytes:
             *others, largest = sorted(versions, key=lambda version: version.nbytes)
-            if not self.reclaim_node_storage(largest, others, nbytes - largest.nbytes):
+            outputs = {output.version for stage in launch.stages for output in stage.outputs}
+            operands = [operand.expression for stage in launch.stages for operand in stage.operands]
+            inputs = {version for operand in operands for version in get_versions(operand)} - outputs
+            is_shuffled = len(launch.stages) > 1 or any(map(has_rechunk, operands))
+            result = PlannedResult(largest, is_shuffled=is_shuffled)
+            if not self.reclaim_node_storage(result, inputs.union(others), nbytes - largest.nbytes):
                 raise NodeOverflowError
 
     def _request_shard_return(self, nbytes: int) -> bool:
