@@ -120,6 +120,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Audit of fusion, the cache and the driver's transfers](measurements/audit-of-fusion-and-cache.md)
 - [Auditing retired observation, reuse and expressions](measurements/audit-of-recomputation.md)
 - [Audit of release 0.5](measurements/audit-of-release-0.5.md)
+- [Random programs on data that does not fit](measurements/random-programs-beyond-capacity.md)
 - [Auditing the restricted replay, data connections and results that do not fit](measurements/audit-of-restricted-replay.md)
 - [The baseline](measurements/baseline.md)
 - [What storing a function's result costs the main job](measurements/cost-of-stored-results.md)

@@ -345,6 +345,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Published objects needed the classes of their metadata](published-metadata-after-upgrade.md)
 - [Publishing computed results filled the catalog, and rolled back earlier launches](published-numpy-variables.md)
 - [A `qmc` engine in an item of `ro.map` repeated its points](quasi-random-engine-in-item.md)
+- [A draw with an array parameter was refused even with scratch](random-draw-refused-with-scratch.md)
 - [The check of a written raster refused valid files](raster-check-refuses-valid-files.md)
 - [Tasks lacked the HTTP credentials of a raster](raster-credentials.md)
 - [The readers of a raster in a bucket ignored the program's settings (partly open)](raster-ignores-aws-settings.md)
@@ -510,6 +511,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [An annotation under `TYPE_CHECKING` failed `map_blocks`](undefined-deferred-annotation.md)
 - [`svd` raised for an underflow of its own products](underflow-in-gram-svd.md)
 - [A Zarr filter refused a value that rounds to zero](underflow-in-zarr-filter.md)
+- [A result that fitted in the cluster filled one node (partly open)](uneven-results-fill-a-node.md)
 - [A task on a stalled mount blocked Ctrl-C and all later writers](unkillable-effect-task.md)
 - [Inputs that a reader finds by itself were not checked](unlisted-inputs.md)
 - [Unnamed state of platform packages, and pint's registry, did not reach tasks (partly open)](unnamed-platform-state.md)
