@@ -124,7 +124,7 @@ def test_large_sparse_array_has_the_versions_of_a_sequential_listing(url, option
 
     monkeypatch.setattr(s3fs.S3FileSystem, "_call_s3", call_with_small_pages)
     versions = make_source(array).snapshot.versions
-    assert len(start_keys) == 20 and versions.shape[1] > 12
+    assert len(start_keys) == 52 and versions.shape[1] > 12
     monkeypatch.setattr(key_ranges, "MIN_SPLIT_KEY_COUNT", 5001)
     np.testing.assert_array_equal(versions, make_source(array).snapshot.versions)
 
@@ -147,7 +147,7 @@ def test_ranges_of_a_complete_array_list_each_key_about_once(url, options, monke
 
     monkeypatch.setattr(s3fs.S3FileSystem, "_call_s3", list_page)
     assert sorted(wait_for(make_store_client(url, options).list_key_ranges("prefix", ranges))) == names
-    assert len(ranges.boundaries) >= 3 and sum(page_lengths) < 1.02 * len(names)
+    assert len(ranges.boundaries) >= 3 and sum(page_lengths) < 1.04 * len(names)
 
 
 def test_listed_objects_equal_those_of_botocore(url, options):
@@ -166,3 +166,18 @@ def test_listed_objects_equal_those_of_botocore(url, options):
         for item in items
     }
     assert len(expected) == 6 and wait_for(make_store_client(url, options).list_objects("")) == expected
+
+
+@pytest.mark.parametrize(("key_count", "request_count"), [(8, 1), (128, 16), (5000, 50)])
+def test_deletions_are_sent_in_short_batches(url, options, monkeypatch, key_count, request_count):
+    """A service that deletes serially cannot answer a batch of 1,000 keys before the timeout."""
+
+    async def delete_batch(_, method, **request):
+        batches.append([item["Key"].rpartition("/")[2] for item in request["Delete"]["Objects"]])
+        return {}
+
+    batches, keys = [], list(map(str, range(key_count)))
+    monkeypatch.setattr(s3fs.S3FileSystem, "_call_s3", delete_batch)
+    wait_for(make_store_client(url, options).delete_objects(keys))
+    assert sorted(key for batch in batches for key in batch) == sorted(keys)
+    assert list(map(len, batches)) == [key_count // request_count] * request_count

@@ -28,7 +28,13 @@ from zarr.storage import FsspecStore
 from reorder.files.backend_source import ReaderIdentity, identify_reader
 from reorder.files.http_requests import SAMPLE_BYTES, FileSample, make_sample, parse_http_time
 from reorder.files.locations import find_origin_url, get_protocols, is_cache, join_key
-from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_all, run_concurrently, wait_for
+from reorder.files.object_store.event_loop import (
+    MAX_CONCURRENT_COPIES,
+    MAX_CONCURRENT_REQUESTS,
+    run_all,
+    run_concurrently,
+    wait_for,
+)
 from reorder.files.object_store.key_ranges import KeyRanges
 from reorder.files.object_store.s3_responses import parse_listed_objects, parse_timestamp
 from reorder.files.object_store.s3_transfers import (
@@ -52,7 +58,8 @@ from reorder.primitives.s3_variables import add_s3_variables
 MIN_THREADED_UPLOADS = 64
 """For fewer requests, starting threads and connections costs about as much as it saves."""
 
-_MAX_S3_DELETE_COUNT = 1000
+_MIN_DELETE_BATCH_LENGTH, _MAX_DELETE_BATCH_LENGTH = 8, 100
+"""SeaweedFS deletes the keys of a request one at a time, in up to 45 ms each. s3fs waits 15 s for it."""
 _MAX_PUT_BYTES = 5 * 10**9
 _TRANSIENT_CODES = (
     "ConditionalRequestConflict",
@@ -370,8 +377,11 @@ class S3Client(FsspecClient):
             for key, condition in conditions.items()
         ]
 
+        length = -(-len(objects) // MAX_CONCURRENT_REQUESTS)
+        length = min(max(length, _MIN_DELETE_BATCH_LENGTH), _MAX_DELETE_BATCH_LENGTH)
+
         async def delete_batch(start: int) -> None:
-            batch, delays = objects[start : start + _MAX_S3_DELETE_COUNT], list(_DELETE_RETRY_SECONDS)
+            batch, delays = objects[start : start + length], list(_DELETE_RETRY_SECONDS)
             while batch:
                 options = {
                     "Bucket": bucket,
@@ -387,7 +397,7 @@ class S3Client(FsspecClient):
                 if batch := [item for item in batch if item["Key"] in failed_keys]:
                     await asyncio.sleep(delays.pop(0))
 
-        await run_concurrently(delete_batch, range(0, len(objects), _MAX_S3_DELETE_COUNT), limit=4)
+        await run_concurrently(delete_batch, range(0, len(objects), length))
 
     async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
         return _describe_objects(await self._list_entries(prefix))

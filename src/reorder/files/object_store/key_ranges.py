@@ -8,8 +8,8 @@ MAX_PAGE_LENGTH = 1000
 MIN_SPLIT_KEY_COUNT = MAX_PAGE_LENGTH
 """Fewer keys are listed with one request, which can begin before the metadata of their array is known."""
 
-_MAX_RANGE_COUNT = 64
-_FIRST_PAGE_LENGTHS = (256, 512)
+_MAX_RANGE_COUNT = 128
+_FIRST_PAGE_LENGTHS = (100, 400)
 """They bound the keys that several ranges list, if most of the expected ones are absent."""
 _EXTRA_KEY_COUNT = 3
 """The metadata of an array, and the first key of the next range."""
