@@ -13,9 +13,11 @@ from reorder.driver.core.dispatch import Dispatcher
 from reorder.primitives import input_keys
 from reorder.primitives.execution import PartReader
 from reorder.primitives.expressions import Graph, collect_source_reads, iterate_nodes
+from reorder.primitives.stage import encode_with_digests
 from reorder.protocol.grid import make_full_region
 from tests.capacity_support import connect_with_capacity
 from tests.known_issues.test_repeated_work import count_calls
+from tests.scratch_support import connect_with_scratch
 from tests.support import connect_to_empty_cluster
 
 MAP_SHAPE = (16, 16)
@@ -173,3 +175,18 @@ def test_dropped_selections_by_a_mask_leave_no_memory(shared_cluster):
             assert compute_means(np.linspace(0.5, 0.7, 5)) - initial_bytes < 200 * len(maps)
         finally:
             tracemalloc.stop()
+
+
+@pytest.mark.parametrize("first_index", [0, ord("#")])
+def test_launch_in_slabs_has_the_indices_of_its_selection_once(shared_cluster, tmp_path, stages, first_index):
+    """The indices that start with the byte "#" must not be taken for a digest."""
+    values = np.random.default_rng(0).random((730, 16, 32))
+    zarr.create_array(tmp_path / "maps", data=values, chunks=(1, 16, 32))
+    indices = np.r_[first_index, 0:150, 180:730]
+    with connect_with_scratch(shared_cluster, tmp_path, 8, runahead=False, max_block_elements=1 << 14):
+        selection = ro.from_zarr(tmp_path / "maps")[indices]
+        result = selection.map_blocks(np.negative, dtype=float)
+        nbytes = sum(len(encode_with_digests(item.operands, {})) for item in stages)
+        assert len(stages) > 4 and nbytes <= 2 * indices.nbytes + 1000 * len(stages)
+        np.testing.assert_array_equal(result[:, 0].compute(), -values[indices, 0])
+        np.testing.assert_array_equal(selection[:, 0].compute(), values[indices, 0])

@@ -7,6 +7,7 @@ import pytest
 
 from reorder.array.core.views import apply_view, make_slice_view, take_expression
 from reorder.primitives.expressions import Gather, Reshape, Stored, collect_reads, evaluate_region
+from reorder.primitives.payload import IndexPayload
 from reorder.primitives.stage import group_reads
 from reorder.protocol.grid import (
     contains_region,
@@ -56,7 +57,7 @@ def test_sparse_view_is_read_in_bounded_pieces():
 def test_gather_reads_only_around_its_points():
     points = np.array([[5, 990, 5], [7, 500, 7]])
     cells = (make_regular_chunks(1000, 100),) * 2
-    expression = Gather(make_stored((40, 1000, 1000)), (40, 3), (1, 2), points.tobytes(), cells)
+    expression = Gather(make_stored((40, 1000, 1000)), (40, 3), (1, 2), IndexPayload(points.tobytes()), cells)
     assert get_read_sizes(expression, make_full_region(expression.shape)) == [40, 40]
 
 

@@ -43,7 +43,7 @@ def test_any_piece_of_a_region_has_the_values_of_the_version(rows, columns, dept
     arrays = {version: np.arange(np.prod(shape)).reshape(shape)}
     for stage in plan.stages:
         selection = stage.operands[0].expression
-        indices = np.frombuffer(selection.indices, np.int64)
+        indices = np.frombuffer(selection.indices.data, np.int64)
         arrays[stage.outputs[0].version] = arrays[version].take(indices, selection.axis)
     reads = get_reads(plan.values, region := draw_region(data, make_full_region(shape)))
 

@@ -17,7 +17,7 @@ from reorder.primitives.expressions import (
     Take,
     evaluate_regions,
 )
-from reorder.primitives.payload import Payload, pack_object
+from reorder.primitives.payload import IndexPayload, Payload, pack_object
 from reorder.protocol.grid import get_region_slices, make_regular_chunks
 
 SHAPE = (12, 6, 4)
@@ -45,7 +45,13 @@ def make_base(rng, files, has_equal_chunks):
         ),
         (Reshape(base, (24, 1, 6, 4)), *arrays[:, :, None]),
         (
-            Take(base, (10, 6, 4), 0, indices.tobytes(), sources[0].chunks[0] + sources[1].chunks[0]),
+            Take(
+                base,
+                (10, 6, 4),
+                0,
+                IndexPayload(indices.tobytes()),
+                sources[0].chunks[0] + sources[1].chunks[0],
+            ),
             *arrays[:, indices],
         ),
     ][rng.integers(4)]

@@ -15,7 +15,7 @@ import msgspec
 from msgspec import Struct, msgpack
 
 from reorder.primitives.expressions import Expression
-from reorder.primitives.payload import Payload
+from reorder.primitives.payload import IndexPayload, Payload
 from reorder.primitives.remote import PrivatePayload
 from reorder.protocol.version import Version
 from reorder.transport.credentials import ConnectionInfo
@@ -53,6 +53,8 @@ def compute_fingerprint(expression: Expression) -> bytes:
 def _describe_node(node: Any) -> Any:
     if isinstance(node, Version):
         return node.serial  # Its id changes with each dispatch.
+    if type(node) is IndexPayload:
+        return node.data
     if isinstance(node, Payload):
         return (node.public_payload if isinstance(node, PrivatePayload) else node).get_digest()
     if isinstance(node, Struct):

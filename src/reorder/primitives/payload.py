@@ -26,6 +26,7 @@ MAX_INLINE_BYTES = 4096
 MAX_PACKED_FUNCTIONS = 256
 LOADED_PAYLOAD_SECONDS = 60.0
 REFERENCE_PREFIX = b"#"
+DIGEST_BYTES = 16
 
 _TRAILER = struct.Struct("<Ic")
 """A manifest follows the pickle, where pickle.loads ignores it, and ends with its length and the marker."""
@@ -38,13 +39,13 @@ class Payload:
 
     __slots__ = ("_digest", "data")
 
-    def __init__(self, data: bytes) -> None:
+    def __init__(self, data: bytes, digest: bytes | None = None) -> None:
         self.data = data
-        self._digest: bytes | None = None
+        self._digest = digest
 
     def get_digest(self) -> bytes:
         if self._digest is None:
-            self._digest = REFERENCE_PREFIX + blake2b(self.data, digest_size=16).digest()
+            self._digest = REFERENCE_PREFIX + blake2b(self.data, digest_size=DIGEST_BYTES).digest()
         return self._digest
 
     def get_manifest(self) -> CodeManifest | None:
@@ -63,6 +64,17 @@ class Payload:
                 scope.loaded_objects[self.data] = pickle.loads(self.data)
             return scope.loaded_objects[self.data]
         return _load_small(self.data) if len(self.data) <= MAX_INLINE_BYTES else _load_large(self.data)
+
+
+class IndexPayload(Payload):
+    """Non-negative int64 values, not a pickle. The stages of a launch share them, and nodes resolve them."""
+
+    __slots__ = ()
+
+
+def is_reference(data: bytes) -> bool:
+    """Return whether data is a digest. No pickle has its prefix, and no index array has its length."""
+    return len(data) == len(REFERENCE_PREFIX) + DIGEST_BYTES and data.startswith(REFERENCE_PREFIX)
 
 
 class _ObjectArrayPayload(Payload):

@@ -59,7 +59,7 @@ def _merge_reads(first: BlockRead, second: BlockRead) -> BlockRead:
 def _find_selection(node: Expression, region: Region) -> tuple[int | None, Sequence[int]]:
     """Return an axis of the stored base of node, and the sorted indices along it that region has."""
     if type(node) is Take and type(node.base) is Stored:
-        indices = np.frombuffer(node.indices, np.int64)[slice(*region[node.axis])]
+        indices = np.frombuffer(node.indices.data, np.int64)[slice(*region[node.axis])]
         if len(indices) <= MAX_INDEX_COUNT:
             return node.axis, sorted(indices.tolist())
     if type(node) is Strided and type(node.base) is Stored:

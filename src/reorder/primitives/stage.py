@@ -18,7 +18,7 @@ from reorder.primitives.axes import AxisMap as AxisMap
 from reorder.primitives.axes import make_identity_axes as make_identity_axes
 from reorder.primitives.axes import map_tile_ranges as map_tile_ranges
 from reorder.primitives.expressions import ErrorState, Expression, Reads, collect_reads
-from reorder.primitives.payload import MAX_INLINE_BYTES, REFERENCE_PREFIX, Payload
+from reorder.primitives.payload import MAX_INLINE_BYTES, Payload, is_reference
 from reorder.protocol.grid import (
     Grid,
     Region,
@@ -207,10 +207,14 @@ def encode_inline(value: object) -> bytes:
     return msgpack.encode(value, enc_hook=lambda payload: payload.data)
 
 
-def make_decoder(value_type: Any, payloads: Mapping[bytes, bytes] | None = None) -> Callable[[bytes], Any]:
-    """Return a decoder for value_type. Without payloads, digests stay unresolved."""
+def make_decoder(
+    value_type: Any, payloads: Mapping[bytes, bytes] | None = None, resolved_type: type[Payload] = Payload
+) -> Callable[[bytes], Any]:
+    """Return a decoder for value_type. It resolves the digests of resolved_type, if there are payloads."""
 
-    def decode_payload(_: type, data: bytes) -> Payload:
-        return Payload(payloads[data] if payloads is not None and data[:1] == REFERENCE_PREFIX else data)
+    def decode_payload(payload_type: type[Payload], data: bytes) -> Payload:
+        if payloads is not None and is_reference(data) and issubclass(payload_type, resolved_type):
+            return payload_type(payloads[data], data)
+        return payload_type(data)
 
     return msgpack.Decoder(value_type, dec_hook=decode_payload).decode

@@ -68,6 +68,12 @@ class _RunBounds(Sequence[int]):
         size = self._sizes[run]
         return self._first_indices[run] + ((index - self._starts[run]) // size if size else 0)
 
+    def index(self, value: Any, *_: int) -> int:
+        """Sequence.index would visit every earlier bound."""
+        if (position := bisect_left(self, value)) == len(self) or self[position] != value:
+            raise ValueError(f"value={value} is not a bound")
+        return position
+
     def find_chunks(self, indices: NDArray[np.int64]) -> NDArray[np.int64]:
         """Like find_chunk for each of indices, which lie within the axis."""
         starts, sizes, first_indices = map(np.asarray, (self._starts, self._sizes, self._first_indices))

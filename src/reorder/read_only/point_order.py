@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from reorder.array.core.lowering import make_literal
 from reorder.primitives.buffers import make_region_view
 from reorder.primitives.expressions import Expression, Gather, Overlay, Take
+from reorder.primitives.payload import IndexPayload
 from reorder.protocol.grid import Region, make_full_region, merge_regions, replace_range
 from reorder.protocol.version import encode_dtype
 
@@ -20,10 +21,13 @@ def load_unsorted_points(
     """Return expression with the values of its outermost unsorted selection, or None if it has none."""
     for node, region in _find_selections(expression).items():
         axis, data = (node.axis, node.indices) if isinstance(node, Take) else (node.axes[0], node.points)
-        points = np.frombuffer(data, np.int64).reshape(-1, node.shape[axis])[:, slice(*region[axis])]
+        points = np.frombuffer(data.data, np.int64).reshape(-1, node.shape[axis])[:, slice(*region[axis])]
         if (np.diff(order := np.lexsort(points[::-1])) == 1).all():
             continue
-        shape, data = (*node.shape[:axis], len(order), *node.shape[axis + 1 :]), points[:, order].tobytes()
+        shape, data = (
+            (*node.shape[:axis], len(order), *node.shape[axis + 1 :]),
+            IndexPayload(points[:, order].tobytes()),
+        )
         ordered = replace(node, shape=shape, **{"indices" if isinstance(node, Take) else "points": data})
         values = read_expression(make_region_view(ordered, replace_range(region, axis, 0, len(order))))
         patch, starts = (

@@ -111,7 +111,7 @@ def store_file_points(launch: Launch, expression: Expression) -> Expression:
         return expression
     replacements: dict[int, Expression] = {}
     for key, node in selections.items():
-        points = np.frombuffer(node.points, np.int64).reshape(len(node.axes), -1)
+        points = np.frombuffer(node.points.data, np.int64).reshape(len(node.axes), -1)
         # With one chunk along the indexed axes, the tasks of the read already decode each chunk once.
         if prod(get_chunk_counts(node.cells)) > 1 and 0 not in node.shape:
             stored = store_sparse_points(launch, node.base, node.axes, points, 2 * MIN_DECODED_ELEMENTS)

@@ -26,7 +26,7 @@ from reorder.primitives.expressions import (
     is_formula,
     make_map,
 )
-from reorder.primitives.payload import pack_importable
+from reorder.primitives.payload import IndexPayload, pack_importable
 from reorder.primitives.regions import get_view_source
 from reorder.primitives.tiling import get_strided_tiles, make_single_tile, reshape_tiles
 from reorder.protocol.grid import (
@@ -278,7 +278,7 @@ def take_expression(
     if type(expression) is Strided and not any(expression.steps[axis]):
         return Strided(expression.base, shape, expression.offsets, expression.steps)
     if 0 in shape or not has_source(expression):
-        return Take(expression, shape, axis, indices.tobytes(), file_cells)
+        return Take(expression, shape, axis, IndexPayload(indices.tobytes()), file_cells)
     if (np.diff(indices.ravel()) == 1).all():  # xarray selects so when it sorts a sorted coordinate.
         return apply_view(
             expression, make_slice_view(expression.shape, axis, int(indices.min()), indices.size)
@@ -290,7 +290,9 @@ def take_expression(
         return select_operands(expression, shape, select)
     start, stop = int(indices.min()), int(indices.max()) + 1
     expression = apply_view(expression, make_slice_view(expression.shape, axis, start, stop - start))
-    return Take(expression, shape, axis, (indices - start).tobytes(), get_read_grid(expression)[axis])
+    return Take(
+        expression, shape, axis, IndexPayload((indices - start).tobytes()), get_read_grid(expression)[axis]
+    )
 
 
 def gather_expression_points(
@@ -306,7 +308,7 @@ def gather_expression_points(
                 expression, shape, partial(gather_expression_points, axes=axes, points=points)
             )
         cells = tuple(map(get_read_grid(expression).__getitem__, axes))
-    return Gather(expression, shape, axes, points.tobytes(), cells)
+    return Gather(expression, shape, axes, IndexPayload(points.tobytes()), cells)
 
 
 def broadcast_expression(expression: Expression, shape: Shape) -> Expression:

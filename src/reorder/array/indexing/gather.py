@@ -48,6 +48,7 @@ from reorder.primitives.expressions import (
     iterate_nodes,
 )
 from reorder.primitives.layout import find_layout
+from reorder.primitives.payload import IndexPayload
 from reorder.primitives.planning import get_output_blocks, plan_tile_loop
 from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.regions import Key, find_cell_indices
@@ -341,7 +342,7 @@ def _select_points(
         return gather_expression_points(source, tuple(axes), points)
     if not get_policy(launch).can_store(2 * prod(shape) * array.itemsize):
         cells = tuple(array.tiles[axis] for axis in axes)
-        return Gather(source, shape, tuple(axes), points.tobytes(), cells)
+        return Gather(source, shape, tuple(axes), IndexPayload(points.tobytes()), cells)
     layout = find_layout(source)
     grid: Grid = layout.blocks if layout else array.tiles
     cells = tuple(grid[axis] for axis in axes)
@@ -358,7 +359,11 @@ def _select_points(
     distinct, inverse = find_distinct_columns(keys)
 
     packed = Gather(
-        source, replace_axes(array.shape, len(distinct)), tuple(axes), points[:, distinct].tobytes(), cells
+        source,
+        replace_axes(array.shape, len(distinct)),
+        tuple(axes),
+        IndexPayload(points[:, distinct].tobytes()),
+        cells,
     )
     counts = encode_chunks(np.bincount(cell_indices[distinct], minlength=count_tiles(cells)).tolist())
     if layout is None:

@@ -29,6 +29,7 @@ from reorder.primitives.expressions import (
     is_rechunk,
     iterate_nodes,
 )
+from reorder.primitives.payload import IndexPayload
 from reorder.primitives.planning import ClusterShape, get_output_blocks
 from reorder.primitives.recomputation import make_placeholder
 from reorder.primitives.shared_reads import MAX_READ_AMPLIFICATION
@@ -113,7 +114,9 @@ class RepairPlanner:
                 indices[axis] = np.arange(start, stop)
                 continue
             shape = (*selection.shape[:axis], len(indices[axis]), *selection.shape[axis + 1 :])
-            selection = Take(selection, shape, axis, (indices[axis] - start).tobytes(), cells[axis])
+            selection = Take(
+                selection, shape, axis, IndexPayload((indices[axis] - start).tobytes()), cells[axis]
+            )
             axes[axis] = None
         blocks = get_output_blocks(loop, tuple(axes), selection.shape)
         dtype_code = encode_dtype(selection.dtype)
@@ -125,7 +128,7 @@ class RepairPlanner:
             if len(items) < length:
                 positions = np.minimum(items.searchsorted(np.arange(length)), len(items) - 1)
                 shape = (*result.shape[:axis], length, *result.shape[axis + 1 :])
-                result = Take(result, shape, axis, positions.astype(np.int64).tobytes())
+                result = Take(result, shape, axis, IndexPayload(positions.astype(np.int64).tobytes()))
         return result
 
     def _add_fill(self, version: Version, blocks: list[int], values: Expression) -> None:

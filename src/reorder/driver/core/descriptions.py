@@ -19,7 +19,7 @@ from reorder.driver.call_site import escape_surrogates, get_source_name
 from reorder.driver.launch import Origin, Value
 from reorder.errors import ClusterError
 from reorder.primitives.expressions import Expression, Stored, iterate_leaves, migrate_expressions
-from reorder.primitives.payload import REFERENCE_PREFIX, Payload
+from reorder.primitives.payload import REFERENCE_PREFIX, IndexPayload, Payload
 from reorder.primitives.remote import PrivatePayload, RemotePayload
 from reorder.primitives.s3_variables import add_s3_variables_to_pickle
 from reorder.protocol.cluster import Binding, Catalog
@@ -137,7 +137,7 @@ def _get_stored_data(payload: Payload) -> bytes:
 
 
 def _encode_payload(payloads: dict[str, Payload], payload: Payload) -> bytes:
-    if len(_get_public_payload(payload).data) <= MAX_EMBEDDED_PAYLOAD_BYTES:
+    if type(payload) is IndexPayload or len(_get_public_payload(payload).data) <= MAX_EMBEDDED_PAYLOAD_BYTES:
         return _get_stored_data(payload)
     # The digest of a pickle with a password in it would allow guessing the password.
     digest = _get_public_payload(payload).get_digest()
@@ -169,8 +169,10 @@ def _encode_filename(filename: str) -> bytes:
 
 
 def _resolve_payload(
-    catalog: Catalog, payloads: dict[str, Payload], used_keys: set[str], _: type, data: bytes
+    catalog: Catalog, payloads: dict[str, Payload], used_keys: set[str], payload_type: type, data: bytes
 ) -> Payload:
+    if payload_type is IndexPayload:
+        return IndexPayload(data)
     if not data.startswith(REFERENCE_PREFIX):
         if not data.startswith(_REMOTE_PREFIX):
             return Payload(_migrate_source(data))
@@ -179,7 +181,7 @@ def _resolve_payload(
     used_keys.add(key := _get_payload_key(data))
     if key not in payloads:
         payloads[key] = _resolve_payload(
-            catalog, payloads, used_keys, _, _unwrap_body(catalog.bindings[key].value)
+            catalog, payloads, used_keys, payload_type, _unwrap_body(catalog.bindings[key].value)
         )
     return payloads[key]
 
@@ -192,8 +194,10 @@ def _migrate_source(data: bytes) -> bytes:
     return _make_loader_call(b"stored_sources\nload_source\n", data)
 
 
-def _migrate_payload(_: type, data: bytes) -> Payload:
+def _migrate_payload(payload_type: type, data: bytes) -> Payload:
     """Of format 1, whose classes in this package have moved."""
+    if payload_type is IndexPayload:
+        return IndexPayload(data)
     return Payload(_make_loader_call(b"version_1\nload_payload\n", data) if b"reorder." in data else data)
 
 

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from reorder.primitives.expressions import Expression, Faced, Stored, Take
+from reorder.primitives.payload import IndexPayload
 from reorder.primitives.planning import plan_tile_loop
 from reorder.primitives.stage import Operand, Output, Stage, make_identity_axes
 from reorder.protocol.grid import Region, encode_chunks, get_bounds, get_grid_shape
@@ -43,7 +44,11 @@ def plan_faces(
         blocks[axis] = encode_chunks(np.minimum(sizes, 2 * depth).tolist())
         faces = Version(allocate_serial(), version.dtype_code, tuple(blocks), version.placement)
         selection = Take(
-            Stored(version), get_grid_shape(faces.blocks), axis, indices.tobytes(), version.blocks[axis]
+            Stored(version),
+            get_grid_shape(faces.blocks),
+            axis,
+            IndexPayload(indices.tobytes()),
+            version.blocks[axis],
         )
         loop = replace(plan_tile_loop(faces.blocks, 1), placement=version.placement)
         stages.append(Stage(loop, (Operand(selection, axes),), (Output(faces, axes),)))

@@ -28,6 +28,7 @@ from reorder.primitives.expressions import (
     get_nbytes,
     get_versions,
 )
+from reorder.primitives.payload import IndexPayload
 from reorder.primitives.planning import get_output_blocks, plan_tile_loop
 from reorder.primitives.recomputation import get_digest_layout
 from reorder.primitives.shared_reads import SharedReads, get_loop_box, needs_confinement
@@ -320,7 +321,7 @@ class PassPlanner:
         if result.shape:
             points = np.array(list(product(*[get_bounds(chunks)[:-1] for chunks in result.blocks])), np.int64)
             axes = tuple(range(len(result.shape)))
-            corners = Gather(corners, (len(points),), axes, points.T.tobytes(), result.blocks)
+            corners = Gather(corners, (len(points),), axes, IndexPayload(points.T.tobytes()), result.blocks)
         whole = (None,) * len(corners.shape)
         loop = plan_tile_loop(make_single_tile((1,)), result.placement.shard_count)
         output = self._make_output(loop, OutputSpec(corners.shape, result.dtype, whole))

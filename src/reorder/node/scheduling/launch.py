@@ -5,7 +5,8 @@ from typing import NamedTuple, cast
 from reorder.node.context import EpochContext
 from reorder.node.transfer.resolver import BlockResolver
 from reorder.primitives.input_keys import compute_signature
-from reorder.primitives.stage import Descriptor, Operand, encode_inline, make_decoder
+from reorder.primitives.payload import IndexPayload
+from reorder.primitives.stage import Descriptor, Operand, encode_inline, encode_with_digests, make_decoder
 from reorder.protocol.messages import Dispatch, TaskKey
 
 _decode_descriptor = make_decoder(Descriptor)
@@ -44,7 +45,8 @@ class NodeLaunch:
     ) -> None:
         self.command = command
         self.sequence = command.sequence
-        self.descriptor: Descriptor = _decode_descriptor(command.descriptor)
+        decode = make_decoder(Descriptor, payloads, IndexPayload) if command.digests else _decode_descriptor
+        self.descriptor: Descriptor = decode(command.descriptor)
         self.releases_blocks = any(stage.released is not None for stage in self.descriptor.stages)
         self.has_writers = any(stage.is_writer(command.side_effects) for stage in self.descriptor.stages)
         self.payloads: dict[bytes, bytes | None] = {digest: payloads[digest] for digest in command.digests}
@@ -90,5 +92,5 @@ class NodeLaunch:
 
     def get_stage_bytes(self, stage_index: int) -> bytes:
         if stage_index not in self._stage_bytes:
-            self._stage_bytes[stage_index] = encode_inline(self.descriptor.stages[stage_index])
+            self._stage_bytes[stage_index] = encode_with_digests(self.descriptor.stages[stage_index], {})
         return self._stage_bytes[stage_index]

@@ -129,11 +129,11 @@ def get_read_grid(expression: Expression) -> Grid:
         return _get_reshaped_cells(grid, child, shape)
     if type(expression) is Take:
         axis = expression.axis
-        return (*grid[:axis], _take_chunks(grid[axis], expression.indices), *grid[axis + 1 :])
+        return (*grid[:axis], _take_chunks(grid[axis], expression.indices.data), *grid[axis + 1 :])
     if type(expression) is Gather:
         first, cells = expression.axes[0], tuple([grid[axis] for axis in expression.axes])
         kept = [chunks for axis, chunks in enumerate(grid) if axis not in expression.axes]
-        return (*kept[:first], _gather_chunks(cells, expression.points), *kept[first:])
+        return (*kept[:first], _gather_chunks(cells, expression.points.data), *kept[first:])
     return grid
 
 

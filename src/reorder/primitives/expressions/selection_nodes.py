@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from reorder.primitives.coverage import Cut, make_axis_bounds
 from reorder.primitives.expressions.base_nodes import Child, Reader, UnaryNode
 from reorder.primitives.expressions.leaf_nodes import Source, Stored
+from reorder.primitives.payload import IndexPayload
 from reorder.primitives.phase_timers import read_timer
 from reorder.primitives.regions import (
     IndexRun,
@@ -162,17 +163,16 @@ class Take(UnaryNode):
     """base indexed along axis by indices that the driver has checked."""
 
     axis: int
-    indices: bytes
-    """Non-negative int64 values."""
+    indices: IndexPayload
     cells: Chunks | None = None
     """The file chunks of base along axis. At most one range is read from each."""
 
     def get_payloads(self) -> list[bytes]:
-        return [self.indices]
+        return [self.indices.data]
 
     def _group_indices(self, region: Region) -> list[IndexRun]:
         start, stop = region[self.axis]
-        indices = self.indices[8 * start : 8 * stop]
+        indices = self.indices.data[8 * start : 8 * stop]
         if self.cells is not None:
             return group_indices_by_cell(indices, self.cells)
         if type(self.base) is Stored:
@@ -191,7 +191,7 @@ class Take(UnaryNode):
 
     def find_chunk_cuts(self, region: Region) -> list[Cut]:
         start, stop = region[self.axis]
-        indices = np.frombuffer(self.indices, np.int64)[start:stop]
+        indices = np.frombuffer(self.indices.data, np.int64)[start:stop]
         hull = replace_range(region, self.axis, int(indices.min()), int(indices.max()) + 1)
         if not (cuts := self.base.find_chunk_cuts(hull)):
             return []
@@ -207,7 +207,7 @@ class Take(UnaryNode):
     def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
         if self.axis == 0 and (box := _find_scratch_box(self.base)):
             source, offsets = box
-            rows = np.frombuffer(self.indices, np.int64)[slice(*region[0])] + offsets[0]
+            rows = np.frombuffer(self.indices.data, np.int64)[slice(*region[0])] + offsets[0]
             shifted = [(start + at, stop + at) for (start, stop), at in zip(region, offsets, strict=True)]
             return _take_rows(source, tuple(shifted), rows)
         runs = self._group_indices(region)
@@ -237,13 +237,13 @@ class Gather(UnaryNode):
 
     axes: tuple[int, ...]
     """Increasing."""
-    points: bytes
-    """Non-negative int64 values, one row per axis."""
+    points: IndexPayload
+    """One row per axis."""
     cells: Grid
     """A partition of axes. The bounding box of the points is read from each cell."""
 
     def get_payloads(self) -> list[bytes]:
-        return [self.points]
+        return [self.points.data]
 
     def _get_source_region(self, region: Region, box: Region) -> Region:
         ranges = [*region[: self.axes[0]], *region[self.axes[0] + 1 :]]
@@ -252,14 +252,14 @@ class Gather(UnaryNode):
         return tuple(ranges)
 
     def get_child_regions(self, region: Region) -> list[tuple[Child, Region]]:
-        groups = group_points(self.points, *region[self.axes[0]], self.cells)
+        groups = group_points(self.points.data, *region[self.axes[0]], self.cells)
         return [(self.base, self._get_source_region(region, box)) for box, _, _ in groups]
 
     def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
         first = self.axes[0]
         prefix: Key = (slice(None),) * first
         result = np.empty(get_region_shape(region), self.dtype)
-        for box, positions, indices in group_points(self.points, *region[first], self.cells):
+        for box, positions, indices in group_points(self.points.data, *region[first], self.cells):
             source = self.base.evaluate(self._get_source_region(region, box), reader)
             source = np.moveaxis(source, self.axes, range(first, first + len(self.axes)))
             result[(*prefix, positions)] = source[(*prefix, *indices)]
