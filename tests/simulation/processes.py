@@ -165,7 +165,8 @@ class SimulatedNode(_Shell):
         self._is_advance_scheduled = False
         if self.machine.stop_notice is not None:
             raise Violation(f"node {self.member.node_id} was stopped: {self.machine.stop_notice}")
-        self.machine.advance(self._scheduler.now)
+        if self.machine.advance(self._scheduler.now, self.should_pause_admission):
+            self.process.call_later(0, self.run_callback, bool)
         if (self.executions or self.machine.is_busy) and not self._is_busy_tick_scheduled:
             self._is_busy_tick_scheduled = True
             is_starting = any(execution.tile < 0 for execution in self.executions.values())
@@ -173,6 +174,10 @@ class SimulatedNode(_Shell):
                 min(self._busy_tick_interval, BUSY_TICK_INTERVAL) if is_starting else BUSY_TICK_INTERVAL
             )
             self.process.call_later(interval, self.run_callback, self._handle_busy_tick)
+
+    def should_pause_admission(self):
+        """Simulated planning takes no time. test_paused_admission.py replaces this."""
+        return False
 
     def _handle_busy_tick(self):
         self._is_busy_tick_scheduled = False

@@ -28,6 +28,7 @@ def fork_child(run_child: Callable[[], None], descriptors: Iterable[int]) -> int
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         signal.signal(signal.SIGHUP, signal.SIG_DFL)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        signal.signal(signal.SIGVTALRM, signal.SIG_DFL)
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         asyncio._set_running_loop(None)
         _close_descriptors({0, 1, 2, *descriptors})

@@ -1,6 +1,7 @@
 """The node's state machine: fences messages by epoch, and routes events and actions between its layers."""
 
 import logging
+from collections.abc import Callable
 from functools import partial
 from math import inf
 from operator import attrgetter
@@ -238,18 +239,21 @@ class NodeMachine:
         cpu_seconds = {slot: self._executors.get_cpu_seconds(slot) for slot in slots}
         self._perform_actions(self._scheduler.handle_event(Tick(now, current_tiles, cpu_seconds)))
 
-    def advance(self, now: float) -> None:
-        """Start the work that has become possible, and report what has changed."""
+    def advance(self, now: float, should_pause: Callable[[], bool] = bool) -> bool:
+        """Start the work that has become possible, and report what has changed.
+
+        Return True if should_pause has interrupted the admission of tasks, which then needs another call.
+        """
         if (epoch := self._epoch) is None:
-            return
+            return False
         while True:
             for action in epoch.transfers.advance():
                 if isinstance(action, ShardsRepaired):
                     epoch.repaired_shards += action.shards
                 else:
                     self._perform_actions(self._scheduler.handle_event(action))
-            self._perform_actions(self._scheduler.advance(now))
-            if not epoch.transfers.events:
+            self._perform_actions(self._scheduler.advance(now, should_pause))
+            if self._scheduler.is_paused or not epoch.transfers.events:
                 break
         epoch.transfers.resolver.measure_idle_time(self._scheduler.issue.idle_count, now)
         if self._scheduler.result_receiver.shards_by_peer:
@@ -267,6 +271,7 @@ class NodeMachine:
                 epoch.context.tree.statistics["bytes_transferred"] += byte_count
             epoch.context.tree.send_report(epoch.parent, now, self._is_progress_due)
         self._is_progress_due = False
+        return self._scheduler.is_paused
 
     def _should_delay_report(self, epoch: _EpochState, now: float) -> bool:
         for fault in (epoch.context.tree.launches.fault, epoch.context.tree.replicas.fault):

@@ -21,6 +21,7 @@ from reorder.node.config import HEAP_DIVISOR, NodeConfig
 from reorder.node.core_load import CoreLoadSampler
 from reorder.node.disk_identity import DiskIdentity
 from reorder.node.machine import NodeMachine
+from reorder.node.planning_timer import PlanningTimer
 from reorder.node.pool import ExecutorPool
 from reorder.node.scheduling.actions import ExecutorExited, SchedulingMessage, TaskFinished
 from reorder.node.speed_probe import measure_probe_seconds
@@ -54,7 +55,11 @@ from reorder.transport.runtime import run_server
 DRAIN_SIGNALS = (signal.SIGTERM, signal.SIGHUP)
 """systemd sends both to the processes of a login session."""
 IDLE_TICK_INTERVAL = 0.25
+MAX_TICK_INTERVAL = 0.3
+"""If planning delays a tick beyond this, a signal handler sends the heartbeat."""
 BUSY_TICK_INTERVAL = 0.02
+ADMISSION_SECONDS = 0.05
+"""After admitting tasks for this long, the node handles its messages and ticks."""
 TRANSFER_CRASH_SECONDS = 1.0
 """The delay that the health metrics assume for a transfer process that is killed."""
 TIME_SLICE_SECONDS = 1e-4
@@ -63,6 +68,7 @@ TIME_SLICE_SECONDS = 1e-4
 
 class NodeServer:
     _machine: NodeMachine
+    _planning_timer: PlanningTimer
 
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
@@ -150,8 +156,12 @@ class NodeServer:
             self._recorder = asyncio.create_task(record_activity(path, *sources))
         gc.freeze()
         gc.set_threshold(20_000, 20, 20)
+        self._planning_timer = PlanningTimer(MAX_TICK_INTERVAL, self._send_extra_heartbeat)
         self._handle_tick()
-        await self._stopped.wait()
+        try:
+            await self._stopped.wait()
+        finally:
+            self._planning_timer.stop()
         # The loop restores the default action when it closes, which would replace the exit code.
         signal.pthread_sigmask(signal.SIG_BLOCK, DRAIN_SIGNALS)
         if not self._stop_subscribers:
@@ -311,6 +321,11 @@ class NodeServer:
             self._stopped.set()
         self._schedule_advance()
         self._loop.call_later(IDLE_TICK_INTERVAL, self._handle_tick)
+        self._planning_timer.restart()
+
+    def _send_extra_heartbeat(self) -> None:
+        self._machine.link.send_extra_heartbeat()
+        self._endpoint.flush_messages()
 
     def _has_death_timeout_expired(self) -> bool:
         timeout = self._config.death_timeout
@@ -333,7 +348,9 @@ class NodeServer:
         if self._stopped.is_set():
             return
         self._machine.link.report_disk_error(self._store.get_disk_error())
-        self._machine.advance(time.monotonic())
+        now = time.monotonic()
+        if self._machine.advance(now, lambda: time.monotonic() - now > ADMISSION_SECONDS):
+            self._schedule_advance()
         if self._machine.is_busy and not self._is_busy_tick_scheduled:
             self._is_busy_tick_scheduled = True
             self._loop.call_later(BUSY_TICK_INTERVAL, self._handle_busy_tick)

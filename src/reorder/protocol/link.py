@@ -266,6 +266,10 @@ class CoordinatorLink:
             self._probe.handle_tick(now)
             self._report_finished_probe(self._probe)
 
+    def send_extra_heartbeat(self) -> None:
+        """Stands in for handle_tick while the process cannot read answers, and so changes no state."""
+        self._send_heartbeat()
+
     def handle_link_failure(self, peer: str, now: float) -> None:
         self._connected_coordinators.discard(peer)
         if peer == self._leader:

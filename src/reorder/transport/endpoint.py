@@ -122,6 +122,10 @@ class Endpoint:
         if link not in self._unflushed_links:
             self._schedule_flush(link)
 
+    def flush_messages(self) -> None:
+        """Write what is queued now, for a caller that will not return to the event loop soon."""
+        self._flush_links()
+
     def set_peers(self, members: Collection[str], coordinators: Collection[str]) -> None:
         """Relay to these addresses on request, and use them as relays."""
         self.expect_peers(len(members))

@@ -6,6 +6,7 @@ waits for one, and the oldest task in the cluster can always proceed.
 """
 
 import signal
+from collections.abc import Callable
 from typing import assert_never, cast
 
 from reorder.executor.messages import TaskResult, TaskStatus
@@ -128,6 +129,7 @@ class Scheduler:
         self._store = store
         self.issue = IssueQueue(member.executor_count, ScratchBudget(member.memory_bytes, store))
         self.finished_count = 0
+        self.is_paused = False
         self._cache = KeptResults(store)
         self._finished = FinishedTasks(store)
         self._table = TaskTable(self.issue, self._cache, self._finished)
@@ -231,14 +233,19 @@ class Scheduler:
                 assert_never(event)
         return self._take_actions() if self._table.actions else []
 
-    def advance(self, now: float) -> list[Action]:
-        """Admit the tasks that fit, and issue those that are ready. Call this only during an epoch."""
-        table, self._owner.link.now = self._table, now
+    def advance(self, now: float, should_pause: Callable[[], bool] = bool) -> list[Action]:
+        """Admit the tasks that fit, and issue those that are ready. Call this only during an epoch.
+
+        should_pause is called after each admission. If it returns True, is_paused asks for another call.
+        """
+        table, self._owner.link.now, self.is_paused = self._table, now, False
         while True:
             while table.resolved:
                 self._start_task(table.resolved.popleft())
-            if (next_task := table.backlog.get_next_task()) is not None and self._can_admit(next_task):
+            next_task = table.backlog.get_next_task()
+            if next_task is not None and not self.is_paused and self._can_admit(next_task):
                 self._admit_task(next_task)
+                self.is_paused = should_pause()
             elif (
                 not (table.reporter.is_full or self._must_delay_effects())
                 and (task := self.issue.pop_issuable_task(now)) is not None
@@ -251,7 +258,8 @@ class Scheduler:
                     self._finish_listings()
                 if self._backups.stragglers:
                     self._backups.close_stragglers()
-                self._thief.request_work()
+                if not self.is_paused:
+                    self._thief.request_work()
                 self._result_sender.answer_requests(self._squash_count)
                 return self._take_actions() if table.actions else []
 
