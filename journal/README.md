@@ -72,6 +72,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Packet loss and slow pairs between machines](decisions/packet-loss.md)
 - [Page checksums for spilled blocks](decisions/page-checksums.md)
 - [A rechunk that does not fit: passes over the source](decisions/passes.md)
+- [The cost of planning: patches, long grids and heartbeats](decisions/planning-cost.md)
 - [A source without versions is pinned at its first read](decisions/pinned-sources.md)
 - [Portability and the assumptions about the platform](decisions/portability.md)
 - [From precise interrupts to precise exceptions](decisions/precise-interrupts.md)

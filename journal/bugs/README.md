@@ -174,6 +174,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [flox filled a group of NaN if its labels were distributed](flox-default-min-count.md)
 - [flox rejects `min_count` without `fill_value` if its labels are distributed (open)](flox-probe-has-empty-groups.md)
 - [flox ignored `sort=False` if its labels were distributed](flox-unsorted-groups.md)
+- [After 48 repairs, the corrupt chunks were read again](folded-patches-read-corrupt-chunks.md)
 - [A predicted result was recovered under another line](forwarded-result-recovered.md)
 - [A frozen dataclass arrived as `FrozenInstanceError`](frozen-exception.md)
 - [A full cluster was unusable after the loss of a node](full-cluster-after-a-loss.md)
@@ -292,6 +293,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [The sign of NaN in a formula depended on the evaluated region](nan-sign-depends-on-region.md)
 - [A second node on a full file system prevented the evacuation of the first](neighbor-vetoes-evacuation.md)
 - [Nested passes did not finish](nested-passes.md)
+- [Regridding an anomaly took minutes](nested-selections-multiply-ranges.md)
 - [A background thread closed an unclosed NetCDF file](netcdf-file-closed-by-driver-thread.md)
 - [`to_netcdf` reset native signal handlers and their flags](netcdf-write-resets-native-signal-handlers.md)
 - [Nodes from another history were accepted](node-from-another-history.md)
@@ -335,6 +337,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A periodic signal made `to_netcdf` raise or hang](periodic-signal-fails-netcdf-write.md)
 - [A discarded launch consumed a pipe](pipe-of-discarded-launch.md)
 - [fault.inputs of map_overlap began with a placeholder](placeholder-in-fault-inputs.md)
+- [Planning delayed the heartbeats of a node](planning-delays-heartbeats.md)
 - [xarray's `polyfit` over dates or years gave an inaccurate curve](polyfit-loses-accuracy.md)
 - [`polyfit` differed for an unusual `rcond`, and raised for an empty complex series](polyfit-rcond-and-complex-series.md)
 - [The error of a pool's job kept the job's arrays alive](pool-error-retains-arrays.md)
@@ -386,6 +389,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Repairs and commits copied a shared block once per version](repair-duplicates-shared-blocks.md)
 - [A repair stopped for good at one node's `disk_limit`](repair-stops-at-disk-limit.md)
 - [A corrupt chunk could not be overwritten from the array that had repaired it](repaired-chunk-cannot-be-written.md)
+- [The retry after thousands of repairs evicted every node](repairs-evict-nodes.md)
 - [A repeated cut withheld an array without its last write](repeated-cut-withholds-stale-array.md)
 - [A large opened variable could not be published again under its name](repeated-publish-of-large-variable.md)
 - [A repeated `--replace` stopped its coordinator](repeated-replacement.md)
@@ -453,6 +457,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [SIGTERM deleted the only copies while the coordinators were down](sigterm-without-coordinators-deletes-blocks.md)
 - [Repeated cached calls, imports in codecs and omitted cache entries gave wrong values](silent-values-of-caches-and-imports.md)
 - [A test failed after a simulation in the same process](simulator-changes-working-directory.md)
+- [Each slab of a launch repeated its indices](slabs-repeat-indices.md)
 - [A slow disk counted as stalled](slow-disk-counts-as-stalled.md)
 - [A scan of an unstored array of nested scans takes minutes (open)](slow-nested-scans.md)
 - [The first Slurm host removed the credentials of a running cluster](slurm-connection-file-removed.md)
@@ -492,12 +497,14 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [An error that NumPy suppressed in a worker reached no thread](suppressed-error-of-idle-worker.md)
 - [A suspended client got NodeLostError from a healthy cluster](suspended-client.md)
 - [An array took the values of a copy that was renamed into its place](swapped-store-changed-values.md)
+- [Reductions were quadratic, and selections by a mask leaked memory](tasks-decode-long-grids.md)
 - [A truncated file among many gave wrong times](tasks-opened-truncated-files.md)
 - [A copy of a temporary directory was removed](temporary-directory-copy-removed.md)
 - [An open temporary file missed the write to its name](temporary-file-stays-empty.md)
 - [Servers with temporary directories took over durable state](temporary-server-in-persistent-cluster.md)
 - [Threads of a client crashed while they read a NetCDF source](threads-crashed-in-netcdf-sources.md)
 - [Three wrong results that no change removes](three-wrong-results-without-a-fix.md)
+- [Each tile of a rechunk checked every file chunk](tiles-identify-every-chunk.md)
 - [Generated NetCDF files and slowly generated rasters counted as changed](time-of-generated-netcdf-file.md)
 - [A raster that a service generates counted as changed](time-of-generated-raster.md)
 - [The batch timer could submit a launch that was held for its consumer](timer-flushes-held-launch.md)

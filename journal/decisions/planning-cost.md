@@ -25,3 +25,16 @@ A tuple does not keep its hash, so each hit of an `lru_cache` cost 5 ms for 300,
 | A cache by identity that drops what nothing else refers to (chosen) | The time per block is constant, and the last few partitions stay |
 
 Facts about an expression, such as its node types and its read grid, are kept in weak dictionaries. That needs nodes that the garbage collector tracks.
+
+## Heartbeats
+
+| Option | Result |
+| --- | --- |
+| Only pause between admissions | Kept, so that messages are handled. It does not bound one task |
+| Enumerate reads in a generator | Not built. Memory estimates, costs and signatures traverse expressions too, and each new traversal would have to yield |
+| Bound the regions of a task by their boxes | Not built. A task would wait for blocks that it does not read, which may have been released |
+| Plan on a thread | Not built. It costs a handoff per task, and makes the simulator nondeterministic |
+| A signal of wall time | Built, and replaced before its use: it would also interrupt each long system call every 50 ms |
+| A signal of user time, whose handler acts only below `reorder.primitives` (chosen) | A step of 7 s evicts no node. Without the handler it does |
+
+One call into compiled code, such as decoding a descriptor without payloads, cannot be interrupted. `MAX_LAUNCH_TERMS` bounds that.
