@@ -118,7 +118,7 @@ def run_variants(
         if not file_system.exists(f"{archive_url}/zarr.json"):
             start = time.time()
             ro.to_zarr(generate_archive(archive), archive_url)
-            print_line(f"archive: {file_system.du(archive_url) / 1e9:.1f} GB in {time.time() - start:.0f} s")
+            print_line(f"archive written in {time.time() - start:.0f} s")
         for variant in variants:
             if file_system.exists(object_store.OUTPUT_URL):
                 file_system.rm(object_store.OUTPUT_URL, recursive=True)

@@ -386,3 +386,15 @@ def test_prune_refuses_another_directory(tmp_path):
     path.touch()
     status, output = run_command("prune", tmp_path, "--keep", 1)
     assert (status, "no checkpoint" in output, path.exists()) == (1, True, True)
+
+
+@pytest.mark.long
+def test_checkpoint_of_a_nearly_full_cluster(tmp_path):
+    with (
+        ro.LocalCluster(4, "48MiB", disk_limit="1MiB", executors_per_node=1, hosts=4) as cluster,
+        ro.connect(cluster) as client,
+    ):
+        values = np.random.default_rng(0).random((320, 1 << 13))
+        assert values.nbytes > 0.85 * client.session.channel.limits.capacity_bytes
+        client.checkpoint(tmp_path, {"array": ro.asarray(values, chunks=(4, -1)).persist()})
+        assert np.array_equal(ro.restore(tmp_path)["array"].compute(), values)

@@ -21,6 +21,8 @@ from reorder.protocol.version import decode_dtype, encode_dtype
 
 GROUPED_BOX_BYTES = 8 << 20
 """Smaller tiles share an object of up to this size, which amortizes its creation and its fsync."""
+GROUPED_BOXES_PER_EXECUTOR = 16
+"""A node copies the remote blocks of a box, which must fit beside its stored data."""
 MAX_BOX_BYTES = 128 << 20
 SMALL_PAGE_BYTES = 64 << 10
 """A page of at most this size is not split."""
@@ -60,10 +62,11 @@ class ArrayLayout(Struct, frozen=True):
         return index if get_cell_region(self.boxes, index) == region else None
 
 
-def _choose_boxes(tiles: Grid, itemsize: int) -> Grid:
+def _choose_boxes(tiles: Grid, itemsize: int, executor_bytes: int) -> Grid:
+    grouped_bytes = min(GROUPED_BOX_BYTES, executor_bytes // GROUPED_BOXES_PER_EXECUTOR)
     boxes = list(map(merge_runs, tiles))
     for axis, count in reversed(list(enumerate(get_chunk_counts(tuple(boxes))))):
-        if (factor := GROUPED_BOX_BYTES // max(1, get_tile_elements(boxes) * itemsize)) > 1:
+        if (factor := grouped_bytes // max(1, get_tile_elements(boxes) * itemsize)) > 1:
             boxes[axis] = group_chunks(boxes[axis], make_regular_chunks(count, factor))
     while get_tile_elements(boxes) * itemsize > max(MAX_BOX_BYTES, itemsize):
         lengths = list(map(get_max_chunk, boxes))
@@ -87,10 +90,13 @@ def _choose_page_shape(boxes: Grid, itemsize: int) -> tuple[int, ...]:
     return tuple(page)
 
 
-def plan_layout(tiles: Grid, dtype: np.dtype[Any], parent: ArrayLayout | None) -> ArrayLayout:
+def plan_layout(
+    tiles: Grid, dtype: np.dtype[Any], parent: ArrayLayout | None, executor_bytes: int
+) -> ArrayLayout:
     """An array that has only grown or shrunk keeps the pages of its parent."""
     is_empty = 0 in get_grid_shape(tiles)
-    boxes, dtype_code = tiles if is_empty else _choose_boxes(tiles, dtype.itemsize), encode_dtype(dtype)
+    boxes = tiles if is_empty else _choose_boxes(tiles, dtype.itemsize, executor_bytes)
+    dtype_code = encode_dtype(dtype)
     if (
         parent is not None
         and parent.dtype_code == dtype_code

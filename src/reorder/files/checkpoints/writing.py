@@ -92,6 +92,9 @@ def write_arrays(
 class CheckpointWrite(ABC):
     """One attempt, whose objects have their own prefix."""
 
+    _executor_bytes = 1 << 62
+    """The memory of each process that assembles boxes."""
+
     def __init__(self, store: BlockStore, is_incremental: bool, restored_check: RestoredCheck) -> None:
         self._store, self._restored_check = store, restored_check
         self.catalog = read_catalog(store)
@@ -191,7 +194,7 @@ class CheckpointWrite(ABC):
                 else fit_tiles(array.shape, CLIENT_TILE_BYTES // max(1, array.itemsize))
             )
             parent = self._parents.get(key)
-            layout = plan_layout(tiles, array.dtype, parent.layout if parent else None)
+            layout = plan_layout(tiles, array.dtype, parent.layout if parent else None, self._executor_bytes)
             if layout.box_count:
                 sinks[key] = CheckpointSink(self._store, self._id, len(sinks), layout, parent)
             else:
@@ -291,6 +294,7 @@ class TaskWrite(CheckpointWrite):
     ) -> None:
         super().__init__(store, is_incremental, restored_check)
         self._session = session
+        self._executor_bytes = session.channel.limits.cluster_shape.executor_bytes
 
     def read_array(self, array: Array) -> NDArray[Any]:
         return self._session.read(array.get_expression(), array.tiles)
