@@ -221,9 +221,6 @@ class Channel:
         tile = self._core.window.dispatcher.tree.interrupted_tile
         return tile if tile is not None and tile.key[0] == sequence else None
 
-    def has_backups(self, version: Version) -> bool:
-        return self._core.tables.has_backups(version)
-
     def admit_replacement(self, origin: Origin, inputs: set[Version], nbytes: int) -> bool:
         """Return whether the launch of origin, with results of nbytes, may replace its inputs."""
         return self.inspect_core(

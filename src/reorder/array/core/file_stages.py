@@ -21,7 +21,7 @@ from reorder.driver.frontend.node_storage import NodeOverflowError
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.errors import ScratchConflictError, UnrepeatableResultError
-from reorder.primitives.expressions import Expression
+from reorder.primitives.expressions import Expression, get_versions, has_source
 from reorder.primitives.payload import Payload
 from reorder.primitives.stage import Operand, make_identity_axes
 from reorder.primitives.tiling import get_tile_elements
@@ -70,7 +70,7 @@ def launch_stage(
 def _choose_retention(launch: Launch, kernel: Payload, plan: StagePlan) -> Retention:
     """Values that cannot be stored go to scratch, if there is one and a node can hold one of their tiles."""
     operands, nbytes = plan[1], count_output_bytes(plan[2])
-    if not launch.fallible:
+    if not launch.fallible or _can_replace_operands(launch, operands, nbytes):
         return Retention.VALUES
     sizes = [get_tile_elements(tiles) * spec.dtype.itemsize for spec, tiles in zip(*plan[2:], strict=True)]
     can_export = can_export_tile(launch, sum(sizes))
@@ -85,6 +85,16 @@ def _choose_retention(launch: Launch, kernel: Payload, plan: StagePlan) -> Reten
         return Retention.DIGESTS if try_forwarding(launch, kernel, operands) else retention
     launch.checks_node_storage = retention is Retention.VALUES
     return retention
+
+
+def _can_replace_operands(launch: Launch, operands: Sequence[Operand], nbytes: int) -> bool:
+    session = cast(Session, launch.session)
+    if nbytes <= session.get_free_bytes() or session.forwarder.awaits_consumer:
+        return False
+    if launch.properties.has_side_effects or any(has_source(item.expression) for item in operands):
+        return False
+    inputs = {version for operand in operands for version in get_versions(operand.expression)}
+    return session.admission.admit_replacement(launch.origin, inputs, nbytes)
 
 
 def _avoid_node_overflow(launch: Launch, kernel: Payload) -> Retention:

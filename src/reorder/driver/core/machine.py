@@ -610,7 +610,7 @@ class DriverCore:
         elif fault.kind == FaultKind.STORAGE_FULL and self.cached_versions.count_bytes():
             self.cached_versions.handle_full_storage(self.window)
         elif fault.kind == FaultKind.STORAGE_FULL and entry.replaces_input:
-            self.replacement.undo_dispatch()
+            self.replacement.reject_guess(entry)
         elif fault.kind == FaultKind.STORAGE_FULL and entry.position <= self._capacity_loss_position:
             entry.abort_cause = NodeLostError(
                 "the launch was planned for the storage of a node that has left the cluster "

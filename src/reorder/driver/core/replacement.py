@@ -34,7 +34,7 @@ class InputReplacement:
         self._tables = tables
         self._committer = committer
         self._call_sites: dict[tuple[str, str, int], bool] = {}
-        """True if a launch has replaced its input there, and False for good once one has been undone."""
+        """True if a launch has replaced its input there, and False for good once one has failed to."""
         self._last_entry: Entry | None = None
         """The latest retired launch, if it is large and only drops have retired after it."""
         self._admitted_origin: Origin | None = None
@@ -112,14 +112,19 @@ class InputReplacement:
             or any(request.position >= entry.position for request in requests)
             or now - entry.complete_time > DROP_TIMEOUT_SECONDS
         ):
-            self.undo_dispatch()
+            self.reject_guess(entry)
+
+    def reject_guess(self, entry: Entry) -> None:
+        """Undo the oldest entry, and let no later launch of its line replace its input."""
+        assert entry.origin is not None
+        self._call_sites[entry.origin.call_site] = False
+        self.undo_dispatch()
 
     def undo_dispatch(self) -> None:
         """If the oldest entry replaces its input and is on the nodes, make it wait for a cut."""
         entry = self._window.get_oldest_entry()
-        if entry is None or entry.origin is None or not entry.replaces_input or not entry.sequence:
+        if entry is None or not entry.replaces_input or not entry.sequence:
             return
         entry.replaces_input, entry.awaits_cut = False, True
-        self._call_sites[entry.origin.call_site] = False
         self._window.requeue_entries()
         self._window.dispatcher.send_frees(self._tables.versions.take_freed())

@@ -148,10 +148,6 @@ class RenameTables:
     def is_live(self, version: Version) -> bool:
         return version in self._reference_counts
 
-    def has_backups(self, version: Version) -> bool:
-        """Return whether version is committed, or in the cut in progress. Any thread may call this."""
-        return version in self._protected
-
     def count_dead_bytes(self) -> int:
         """Return a lower bound of what the next cut frees, if the snapshot keeps no version."""
         return self.usage.count_unshared_bytes(item for item in self._removed if not self.is_live(item))

@@ -193,6 +193,14 @@ class Admission:
             self._waiter.wait_for_level(SyncLevel.COMMITTED)
         return has_keys
 
+    def admit_replacement(self, origin: Origin, inputs: set[Version], nbytes: int) -> bool:
+        """Return whether results of nbytes, which do not fit, can take the place of inputs without a cut."""
+        queue = self._queue
+        if queue.is_predicting or not inputs or nbytes <= self.get_free_bytes():
+            return False
+        self._waiter.wait_for_level(SyncLevel.OBSERVABLE)
+        return not self._can_store(nbytes) and queue.channel.admit_replacement(origin, inputs, nbytes)
+
     def reclaim_node_storage(
         self, result: PlannedResult, inputs: Collection[Version], new_bytes: int = 0
     ) -> bool:
@@ -262,6 +270,13 @@ class Admission:
             [value for _, value in record.writes],
             channel.limits.replica_count,
         )
+        inputs = {version for item in record.stages for version in item.inputs}
+        properties = record.properties
+        is_repeatable = properties.is_fallible and not (
+            properties.has_side_effects or properties.stages_files
+        )
+        if is_repeatable and self.admit_replacement(origin, inputs, record.load.nbytes):
+            return
         if self.reclaim_storage(nbytes):
             return
         gc.collect()  # A traceback in a reference cycle keeps the temporaries of its frames alive.
