@@ -20,15 +20,18 @@ import zarr
 
 import reorder as ro
 from benchmarks.harness import cluster
-from benchmarks.harness.processes import SAMPLE_INTERVAL_SECONDS, MemorySampler, get_process_tree
+from benchmarks.harness.processes import get_process_tree, measure_memory
 from benchmarks.harness.report import output_option, print_line, write_report
 
 MAP_SHAPE = (8, 16)
 DISTINCT_MAP_COUNT = 1009
 """The other chunks are hard links."""
+ARCHIVE_LENGTH = 10**8
+"""The later chunks are absent. Like a real archive it does not fit, so a repair does not store it."""
 REPAIR_PERIOD = 35
 MAX_COST_FACTOR = 1.2
 """Of the target: the ratio of each cost, over that of the counts."""
+SAMPLE_SECONDS = 0.5
 ROLES = ("client", "coordinator", "node", "executor")
 
 
@@ -40,24 +43,27 @@ def compute_masked_mean(maps: xr.DataArray) -> xr.DataArray:
     return xr.DataArray(maps.data[maps.data > 0.5].mean(dtype=float))
 
 
-def repair_maps(maps: xr.DataArray, get_value: Callable[[Any, int], Any]) -> xr.DataArray:
-    values = maps.data.copy()
-    for index in range(1, len(values) - 1, REPAIR_PERIOD):
-        values[index] = get_value(values, index)
+def repair_maps(archive: Any, map_count: int, name: str) -> xr.DataArray:
+    """Assign maps one at a time, and apply a function to each map."""
+    archive = archive[:map_count].copy() if name == "repair_stored" else archive.copy()
+    climatology = xr.DataArray(archive[:100].mean(axis=0)).persist().data
+    for index in range(1, map_count - 1, REPAIR_PERIOD):
+        archive[index] = REPAIRS[name](archive, index, climatology)
+    options: dict[str, Any] = {"dask": "parallelized", "output_dtypes": [archive.dtype]}
+    maps = label_maps(archive[:map_count])
     return xr.apply_ufunc(
-        lambda tile: np.ptp(tile, axis=(-2, -1)),
-        maps.copy(data=values),
-        input_core_dims=[["lat", "lon"]],
-        dask="parallelized",
-        output_dtypes=[maps.dtype],
+        lambda tile: np.ptp(tile, axis=(-2, -1)), maps, input_core_dims=[["lat", "lon"]], **options
     )
 
 
-def repair_with_one_map(maps: xr.DataArray) -> xr.DataArray:
-    climatology = maps[:100].mean("time").persist().data
-    return repair_maps(maps, lambda values, index: climatology)
-
-
+REPAIRS: dict[str, Callable[[Any, int, Any], Any]] = {
+    "repair_with_one_map": lambda archive, index, climatology: climatology,
+    "repair_with_new_maps": lambda archive, index, climatology: climatology * index,
+    "repair_with_neighbors": lambda archive, index, climatology: (
+        (archive[index - 1] + archive[index + 1]) / 2
+    ),
+    "repair_stored": lambda archive, index, climatology: climatology,
+}
 ANALYSES: dict[str, Callable[[xr.DataArray], xr.DataArray]] = {
     "day_of_year": lambda maps: subtract_daily_climatology(maps).std("time"),
     "interpolation": lambda maps: (
@@ -69,11 +75,15 @@ ANALYSES: dict[str, Callable[[xr.DataArray], xr.DataArray]] = {
     "quantile": lambda maps: maps.groupby("time.month").quantile(0.9),
     "stored_reduction": lambda maps: maps.persist().max("time"),
     "mask": lambda maps: compute_masked_mean(maps.persist()),
-    "repair_with_one_map": repair_with_one_map,
-    "repair_with_neighbors": lambda maps: repair_maps(
-        maps, lambda values, index: (values[index - 1] + values[index + 1]) / 2
-    ),
 }
+DEFAULT_NAMES = [name for name in (*ANALYSES, *REPAIRS) if name != "repair_stored"]
+"""Each assignment to a stored array visits all its blocks, so repair_stored takes hours at 350,000 maps."""
+
+
+def compute_analysis(name: str, archive: Any, map_count: int) -> Any:
+    if name in REPAIRS:
+        return repair_maps(archive, map_count, name).values
+    return ANALYSES[name](label_maps(archive[:map_count])).values
 
 
 def label_maps(values: Any) -> xr.DataArray:
@@ -85,17 +95,17 @@ def label_maps(values: Any) -> xr.DataArray:
     return xr.DataArray(values, coordinates, tuple(coordinates))
 
 
-def write_archive(path: Path, map_count: int) -> xr.DataArray:
+def write_archive(path: Path, map_count: int) -> Any:
     """Write one uncompressed chunk per map, and return the values."""
     values = np.random.default_rng(0).random((DISTINCT_MAP_COUNT, *MAP_SHAPE), "f4")
-    shape, chunks = (map_count, *MAP_SHAPE), (1, *MAP_SHAPE)
+    shape, chunks = (ARCHIVE_LENGTH, *MAP_SHAPE), (1, *MAP_SHAPE)
     zarr.create_array(path, shape=shape, chunks=chunks, dtype="f4", zarr_format=2, compressors=None)
     for index in range(map_count):
         if index < DISTINCT_MAP_COUNT:
             values[index].tofile(path / f"{index}.0.0")
         else:
             os.link(path / f"{index % DISTINCT_MAP_COUNT}.0.0", path / f"{index}.0.0")
-    return label_maps(values[np.arange(map_count) % DISTINCT_MAP_COUNT])
+    return values[np.arange(map_count) % DISTINCT_MAP_COUNT]
 
 
 class RoleSampler:
@@ -104,6 +114,7 @@ class RoleSampler:
     def __init__(self, local_cluster: ro.LocalCluster) -> None:
         self._cluster = local_cluster
         self._seconds: dict[psutil.Process, tuple[str, float]] = {}
+        self._node_bytes = 0
         self._peak_bytes = dict.fromkeys(ROLES, 0)
         self._sample_processes()
         self._initial_seconds = self._sum_seconds()
@@ -114,7 +125,9 @@ class RoleSampler:
     def _sample_processes(self) -> None:
         roles = dict.fromkeys(get_process_tree(self._cluster.launcher.pid)[1:], "coordinator")
         for pid in self._cluster.node_pids:
-            roles |= {item: "node" if item.pid == pid else "executor" for item in get_process_tree(pid)}
+            tree = get_process_tree(pid)
+            roles |= {item: "node" if item.pid == pid else "executor" for item in tree}
+            self._node_bytes = max(self._node_bytes, measure_memory(tree, ("Pss_Anon", "Pss_Shmem")))
         for process, role in (roles | {psutil.Process(): "client"}).items():
             with suppress(psutil.NoSuchProcess):
                 memory = process.memory_info()
@@ -122,22 +135,23 @@ class RoleSampler:
                 self._seconds[process] = role, sum(process.cpu_times()[:2])
 
     def _sum_seconds(self) -> dict[str, float]:
-        return {role: sum(time for name, time in self._seconds.values() if name == role) for role in ROLES}
+        return {role: sum(value for name, value in self._seconds.values() if name == role) for role in ROLES}
 
     def _sample_until_stopped(self) -> None:
-        while not self._is_stopped.wait(5 * SAMPLE_INTERVAL_SECONDS):
+        while not self._is_stopped.wait(SAMPLE_SECONDS):
             self._sample_processes()
+        self._initial_seconds["client"] += time.thread_time()
 
-    def finish_sampling(self) -> dict[str, dict[str, float]]:
+    def finish_sampling(self) -> dict[str, Any]:
         self._is_stopped.set()
         self._thread.join()
         self._sample_processes()
         seconds = {role: value - self._initial_seconds[role] for role, value in self._sum_seconds().items()}
-        return {"cpu_seconds": seconds, "peak_bytes": {**self._peak_bytes}}
+        return {"cpu_seconds": seconds, "peak_bytes": self._peak_bytes, "node_bytes": self._node_bytes}
 
 
 def run_analysis(
-    name: str, path: Path, node_count: int, memory_limit: int, maps_per_block: int
+    name: str, path: Path, map_count: int, node_count: int, memory_limit: int, maps_per_block: int
 ) -> tuple[Any, dict[str, Any]]:
     """Run this in a new process, so that the memory of the client is that of one analysis."""
     options: dict[str, Any] = {"executors_per_node": 1, "disk_limit": "64MiB", "hosts": node_count}
@@ -145,13 +159,12 @@ def run_analysis(
     with (
         ro.LocalCluster(node_count, memory_limit, **options) as local_cluster,
         ro.connect(local_cluster, progress_bar=False, **limits),
-        MemorySampler(local_cluster.node_pids) as node_memory,
     ):
         sampler, start = RoleSampler(local_cluster), time.perf_counter()
-        values = ANALYSES[name](label_maps(ro.from_zarr(path))).values
+        values = compute_analysis(name, ro.from_zarr(path), map_count)
         costs = {"seconds": time.perf_counter() - start, **sampler.finish_sampling()}
         eviction_count = local_cluster.get_status().eviction_count
-    return values, costs | {"node_bytes": node_memory.peak_bytes, "eviction_count": eviction_count}
+    return values, costs | {"eviction_count": eviction_count}
 
 
 def print_costs(name: str, map_count: int, costs: dict[str, Any]) -> None:
@@ -166,7 +179,13 @@ def print_costs(name: str, map_count: int, costs: dict[str, Any]) -> None:
 @click.option(
     "--maps", "map_counts", default="35000,350000", show_default=True, callback=cluster.parse_integers
 )
-@click.option("--analysis", "names", type=click.Choice(list(ANALYSES)), multiple=True, help="[default: all]")
+@click.option(
+    "--analysis",
+    "names",
+    type=click.Choice([*ANALYSES, *REPAIRS]),
+    multiple=True,
+    help="[default: all but repair_stored]",
+)
 @click.option("--maps-per-block", type=click.IntRange(min=1), default=8, show_default=True)
 @click.option("--memory-limit", type=click.IntRange(min=1), default=1 << 30, show_default=True)
 @cluster.make_nodes_option(4)
@@ -182,13 +201,20 @@ def main(
     results: dict[str, Any] = {}
     with tempfile.TemporaryDirectory() as directory:
         archives = {count: write_archive(Path(directory, str(count)), count) for count in map_counts}
-        for name in names or ANALYSES:
+        for name in names or DEFAULT_NAMES:
             runs = []
             for count, maps in archives.items():
                 with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
-                    arguments = (name, Path(directory, str(count)), node_count, memory_limit, maps_per_block)
+                    arguments = (
+                        name,
+                        Path(directory, str(count)),
+                        count,
+                        node_count,
+                        memory_limit,
+                        maps_per_block,
+                    )
                     actual, costs = pool.submit(run_analysis, *arguments).result()
-                expected = ANALYSES[name](maps).values
+                expected = compute_analysis(name, maps, count)
                 np.testing.assert_allclose(actual, expected, rtol=1e-3, atol=1e-4, err_msg=name)
                 print_costs(name, count, costs)
                 runs.append(costs)

@@ -13,3 +13,6 @@
 **Cost.** A program that mixes regions of many earlier copies has up to three times as many terms.
 
 **Test.** `test_task_does_not_visit_the_patches_of_other_maps`, `test_random_assignments_to_an_archive_equal_numpy`.
+
+**The same kind.** With another stored map for each repair, an assignment visited every earlier one (21 ms at 3,000, under a profiler), and the 4,100th exceeded `HARD_TERM_LIMIT`.
+From the 65th operand on, each 48 small patches are copied into one array. 10,000 such repairs take 1.9 ms each. The test is `test_distinct_stored_repairs_share_few_versions`.

@@ -12,7 +12,7 @@ import reorder as ro
 from reorder.driver.core.dispatch import Dispatcher
 from reorder.primitives import input_keys
 from reorder.primitives.execution import PartReader
-from reorder.primitives.expressions import Graph, collect_source_reads, iterate_nodes
+from reorder.primitives.expressions import Graph, collect_source_reads, get_versions, iterate_nodes
 from reorder.primitives.stage import encode_with_digests
 from reorder.protocol.grid import make_full_region
 from tests.capacity_support import connect_with_capacity
@@ -190,3 +190,16 @@ def test_launch_in_slabs_has_the_indices_of_its_selection_once(shared_cluster, t
         assert len(stages) > 4 and nbytes <= 2 * indices.nbytes + 1000 * len(stages)
         np.testing.assert_array_equal(result[:, 0].compute(), -values[indices, 0])
         np.testing.assert_array_equal(selection[:, 0].compute(), values[indices, 0])
+
+
+def test_distinct_stored_repairs_share_few_versions(shared_cluster, tmp_path):
+    """With one version each, an assignment took time in proportion, and the 4,100th was refused."""
+    with connect_with_capacity(shared_cluster, 64, runahead=False):
+        maps, expected = open_maps(tmp_path, (400_000, *MAP_SHAPE)).data, np.ones((900, *MAP_SHAPE))
+        values = np.random.default_rng(0).random(MAP_SHAPE)
+        climatology = ro.asarray(values).persist()
+        for index in range(300):
+            key = 3 * index if index % 4 else slice(3 * index, 3 * index + 1)
+            maps[key], expected[key] = (climatology + index).T, (values + index).T
+        assert len(set(get_versions(maps.get_expression()))) < 200
+        np.testing.assert_array_equal(maps[:900].compute(), expected)

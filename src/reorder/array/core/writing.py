@@ -25,6 +25,7 @@ from reorder.array.core.lowering import (
     store_expression,
 )
 from reorder.array.core.materialization import MaterializationPolicy
+from reorder.array.core.patch_packing import pack_patches
 from reorder.array.core.redistribution import can_store_tiles, get_policy
 from reorder.array.core.safety import is_safe_cast
 from reorder.array.core.scratch_results import export_unfit_expression
@@ -189,7 +190,8 @@ def write_patches(launch: Launch, target: Array, patches: Sequence[Patch]) -> No
 
 def write_deferred(launch: Launch, target: Array, value: Expression) -> None:
     """Make value, in which nothing can fail, the value of target. It is stored only if it is oversized."""
-    result, policy = compact_expression(launch, _assign_view(target, value, None)[0]), get_policy(launch)
+    result = pack_patches(launch, _assign_view(target, value, None)[0])
+    result, policy = compact_expression(launch, result), get_policy(launch)
     if policy.is_oversized(result):
         tiles = target.register.get_value().tiles
         is_stored = has_source(result) or policy.can_store(get_nbytes(result))
