@@ -3,6 +3,7 @@
 import errno
 import os
 import threading
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -12,6 +13,7 @@ from reorder.primitives.expressions import Blockwise, Elementwise, KernelCall, K
 from reorder.primitives.payload import Payload
 from reorder.primitives.planning import plan_tile_loop
 from reorder.primitives.stage import AxisMap, Operand, Stage, make_identity_axes
+from reorder.protocol.grid import get_grid_shape
 from reorder.protocol.messages import Squash
 from reorder.storage import persistence, segment_writer
 from tests.unit.scripted_node import ScriptedNode, make_dispatch, make_version
@@ -173,3 +175,32 @@ def test_estimate_covers_the_copy_of_a_tile_with_a_halo(depth, expected_bytes):
     operand = Operand(Stored(make_version(1, (2000,), (1000,))), (AxisMap(0, loop.tiles[0], depth, depth),))
     stage = Stage(loop, (operand,), (), Payload(b""), per_tile=True)
     assert scratch._estimate_scratch_bytes(stage, 0, False) == expected_bytes
+
+
+@pytest.mark.parametrize("is_lazy", [False, True])
+@pytest.mark.parametrize(
+    ("tiles", "operand_axis", "expected_elements"),
+    [
+        pytest.param(((1, 1), (8, 4)), AxisMap(0), 8, id="short_first_tile"),
+        pytest.param(((8, 4), (16, 1)), AxisMap(0), 16, id="long_last_tile"),
+        pytest.param(((1, 5),), AxisMap(0, ((0, 4), (9, 1))), 9, id="chunks_of_operand"),
+        pytest.param(((8, 5),), AxisMap(0, None, 3, 2), 13, id="halo"),
+    ],
+)
+def test_estimate_of_a_stage_covers_its_largest_tile(tiles, operand_axis, expected_elements, is_lazy):
+    (length,) = get_grid_shape((operand_axis.chunks or tiles,))
+    operand = Operand(Source((length,), "<f8", Payload(b"")), (operand_axis,))
+    stage = Stage(plan_tile_loop((tiles,), 5), (operand,), (), Payload(b""), lazy_operands=is_lazy)
+    launch = SimpleNamespace(scratch_bytes={}, command=SimpleNamespace(side_effects=False))
+    task = SimpleNamespace(launch=launch, key=(1, 0, 0), stage=stage, block=0)
+    assert scratch._get_scratch_bytes(task) == scratch.FILE_COPIES * 8 * expected_elements
+
+
+def test_estimate_covers_the_halo_of_an_unstored_window():
+    """The task reads 10 elements of a window of 91, whose cells have 10 elements."""
+    shape, axes = (2000,), make_identity_axes(1)
+    outputs, operand_axes = (KernelOutput(shape, "<f8", axes),), ((AxisMap(0, None, 90, 0),),)
+    call = KernelCall(Payload(b""), (((1, 2000),),), (((10, 200),),), MIB, operand_axes, outputs)
+    expression = Blockwise(shape, "<f8", (Source(shape, "<f8", Payload(b"")),), call)
+    stage = Stage(plan_tile_loop(call.cells, 200), (Operand(expression, axes),), (), lazy_operands=True)
+    assert scratch._estimate_scratch_bytes(stage, 0, False) == 3 * 80 + 3 * 8 * (100 + 10)

@@ -1,6 +1,8 @@
 """Limits the tasks that run at once by the memory that their temporaries need outside the arena."""
 
+from bisect import bisect_right
 from collections.abc import Collection
+from functools import lru_cache
 from math import prod
 
 from reorder.node.config import ARENA_FRACTION, HEAP_DIVISOR, PROCESS_BYTES
@@ -12,6 +14,7 @@ from reorder.node.scheduling.task import (
 )
 from reorder.primitives.decoded_cache import get_cache_capacity
 from reorder.primitives.expressions import (
+    Blockwise,
     Concatenate,
     Expression,
     Reads,
@@ -24,8 +27,20 @@ from reorder.primitives.expressions import (
 )
 from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.scratch_arrays import reads_scratch
-from reorder.primitives.stage import Stage, group_reads
-from reorder.protocol.grid import get_region_shape
+from reorder.primitives.stage import Loop, Operand, Stage, group_reads
+from reorder.primitives.tiling import get_box_region
+from reorder.protocol.grid import (
+    Chunks,
+    Grid,
+    Region,
+    get_bounds,
+    get_chunk_counts,
+    get_region_shape,
+    group_chunks,
+    make_full_region,
+    ravel_index,
+    select_chunks,
+)
 from reorder.storage.interface import StorageFullError, Store
 
 KERNEL_COPIES = 2
@@ -33,6 +48,8 @@ FILE_COPIES = 3
 """Temporaries as a multiple of a task's largest operand or output. A file's chunk is also held encoded."""
 RECOMPUTED_COPIES = 5
 """The same for a tile of a function that runs again inside the task, however little of it the task uses."""
+HALO_COPIES = 3
+"""Of a cell of a built-in window: its values, the halo from the last cell, and the halo for the next."""
 ESTIMATE_THRESHOLD = 0.75
 """While this fraction of the arena takes no memory, a small launch does not pay for a reservation."""
 
@@ -97,7 +114,7 @@ class ScratchBudget:
     def _require_tile_memory(self, task: Task) -> None:
         """Refuse a function if one tile lacks memory only because other blocks fill arena and disk."""
         stage = task.stage
-        box = tuple((start, start + 1) for start, _ in stage.loop.get_tile_ranges(task.block))
+        box = _find_largest_tile(stage.loop.tiles, stage.loop.get_tile_ranges(task.block))
         sizes = [
             item.expression.version.get_region_nbytes(item.get_region(stage.loop, box))
             for item in stage.operands
@@ -135,15 +152,58 @@ def _get_scratch_bytes(task: Task) -> int:
         return _estimate_scratch_bytes(task.stage, task.block, task.launch.command.side_effects)
     estimates, stage_index = task.launch.scratch_bytes, task.key[1]
     if stage_index not in estimates:
-        # The first block is among the largest, because only the last one on each axis is ragged.
-        estimates[stage_index] = _estimate_scratch_bytes(task.stage, 0, task.launch.command.side_effects)
+        estimates[stage_index] = max(
+            _estimate_scratch_bytes(task.stage, block, task.launch.command.side_effects)
+            for block in _find_largest_blocks(task.stage)
+        )
     return estimates[stage_index]
+
+
+def _find_largest_blocks(stage: Stage) -> set[int]:
+    """Return the block with most of the loop, and that with most of each operand."""
+    if (loop := stage.loop).placement.block_count == 1:
+        return {0}
+    grids = {loop.tiles, *[_get_operand_tiles(loop, operand) for operand in stage.operands]}
+    return {_find_largest_block(loop, grid, stage.lazy_operands) for grid in grids}
+
+
+@lru_cache(maxsize=16)
+def _find_largest_block(loop: Loop, tiles: Grid, is_lazy: bool) -> int:
+    """A lazy task holds one tile at a time, so its block is the one with the largest tile."""
+    indices, origin = [], loop.origin or (0,) * len(tiles)
+    for chunks, groups, first in zip(tiles, loop.blocks, origin, strict=True):
+        chunks = select_chunks(chunks, first, first + (bounds := get_bounds(groups))[-1])
+        if is_lazy:
+            indices.append(bisect_right(bounds, _find_largest_chunk(chunks)) - 1)
+        else:
+            indices.append(_find_largest_chunk(group_chunks(chunks, groups)))
+    return ravel_index(indices, get_chunk_counts(loop.blocks))
+
+
+def _get_operand_tiles(loop: Loop, operand: Operand) -> Grid:
+    """Return the elements of operand in each tile, by axis of loop."""
+    chunks = {axis.loop_axis: axis.chunks for axis in operand.axes if axis is not None}
+    return tuple([chunks.get(axis) or tiles for axis, tiles in enumerate(loop.tiles)])
+
+
+def _find_largest_chunk(chunks: Chunks) -> int:
+    """Return the index in the middle of the longest run of largest chunks, which has a halo on both sides."""
+    position = chunks.index(largest := max(chunks))
+    return sum([count for _, count in chunks[:position]]) + largest[1] // 2
+
+
+def _find_largest_tile(tiles: Grid, tile_ranges: Region) -> Region:
+    indices = [
+        start + _find_largest_chunk(select_chunks(chunks, start, stop))
+        for chunks, (start, stop) in zip(tiles, tile_ranges, strict=True)
+    ]
+    return tuple([(index, index + 1) for index in indices])
 
 
 def _estimate_scratch_bytes(stage: Stage, block: int, side_effects: bool) -> int:
     tile_ranges = stage.loop.get_tile_ranges(block)
     if stage.lazy_operands:
-        tile_ranges = tuple((start, start + 1) for start, _ in tile_ranges)
+        tile_ranges = _find_largest_tile(stage.loop.tiles, tile_ranges)
     copy_count = FILE_COPIES if side_effects else KERNEL_COPIES if stage.kernel else 1
     if stage.writes_scratch:
         copy_count = int(stage.buffers_object)
@@ -158,6 +218,7 @@ def _estimate_scratch_bytes(stage: Stage, block: int, side_effects: bool) -> int
             sources = [node for node in iterate_nodes(expression) if type(node) is Source]
             sizes += [prod(get_region_shape(region)) * source.dtype.itemsize for source in sources]
             recomputed_bytes = max(recomputed_bytes, _get_recomputed_tile_bytes(expression))
+            assembled_bytes += HALO_COPIES * _get_window_cell_bytes(expression)
         else:
             # A broadcast or a sliding window is a view of fewer bytes.
             reads: Reads = []
@@ -173,6 +234,18 @@ def _is_block_view(expression: Expression, reads: Reads) -> bool:
     """Otherwise, as with a halo, the operand stays in private memory beside the temporaries of a function."""
     is_selection = all(type(node) in (Stored, Strided, Concatenate) for node in iterate_nodes(expression))
     return is_selection and len(reads) <= 1 and len(group_reads(reads)) <= 1
+
+
+def _get_window_cell_bytes(expression: Expression) -> int:
+    """Return the largest cell, with its halo, of an unstored window such as a rolling mean in expression."""
+    sizes = []
+    for node in iterate_nodes(expression):
+        if type(node) is Blockwise and not is_recomputed(node) and all(node.shape):
+            call = node.call
+            if any(axis and (axis.before or axis.after) for axes in call.operand_axes for axis in axes):
+                cell = _find_largest_tile(call.cells, make_full_region(get_chunk_counts(call.cells)))
+                sizes.append(call.count_box_bytes(node.operands, get_box_region(call.cells, cell)))
+    return max(sizes, default=0)
 
 
 def _get_recomputed_tile_bytes(expression: Expression) -> int:
