@@ -137,6 +137,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Each caught error replaced the executors](error-replaces-all-executors.md)
 - [NumPy suppressed errors and interrupts](error-suppressed-by-numpy.md)
 - [A function with `@np.errstate` could not be launched](errstate-decorator.md)
+- [A node estimated all tasks of a stage by the first](estimate-of-first-block.md)
 - [A full disk moved both copies to one host](evacuation-to-one-host.md)
 - [A file system without free inodes failed every durable update](exhausted-inodes.md)
 - [The exit of the interpreter freed durable arrays](exit-freed-durable-arrays.md)
