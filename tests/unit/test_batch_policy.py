@@ -206,7 +206,7 @@ def test_script_with_an_epilogue_waits_for_the_nodes_and_has_their_status(node_c
 def test_progress_is_a_task_that_has_finished_in_no_earlier_epoch():
     progress = LaunchProgress()
 
-    def check_dispatch(tiles, position=5):
+    def check_dispatch(tiles, position=5, detached_count=0):
         digests = bytearray(np.array([(0, tile, 1) for tile in tiles], TASK_DIGEST_DTYPE).tobytes())
         fields = {
             "position": position,
@@ -215,12 +215,13 @@ def test_progress_is_a_task_that_has_finished_in_no_earlier_epoch():
             "state": EntryState.DISPATCHED,
         }
         return progress.check_entries(
-            [SimpleNamespace(summary=SimpleNamespace(tile_count=len(tiles)), **fields)]
+            [SimpleNamespace(summary=SimpleNamespace(tile_count=len(tiles)), **fields)], detached_count
         )
 
     assert check_dispatch([]) and check_dispatch([0, 1, 2, 3])
     assert not check_dispatch([]) and not check_dispatch([1, 2])
     assert check_dispatch([4])
+    assert check_dispatch([], detached_count=1) and not check_dispatch([], detached_count=1)
     assert not check_dispatch([9], position=4) and not check_dispatch([4, 0])
     assert check_dispatch([], position=6) and progress.check_entries([])
 

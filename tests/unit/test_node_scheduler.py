@@ -22,6 +22,7 @@ from reorder.primitives.stage import Descriptor, encode_inline, make_decoder
 from reorder.protocol.grid import get_region_slices
 from reorder.protocol.messages import DefinePayloads, FaultKind, Free, Squash
 from reorder.protocol.stealing import ExecutorCrash, WorkGrant, WorkOffer, WorkRequest, WorkResult
+from reorder.protocol.tree import DETACHED_STATISTIC
 from reorder.storage.interface import CACHE_VERSION_ID, StorageFullError
 from tests.unit.scripted_node import ScriptedNode, calls, make_dispatch, make_version
 from tests.unit.storage_harness import MIB, StoreHarness
@@ -350,6 +351,7 @@ def test_block_that_finishes_across_an_epoch_is_reported_before_an_earlier_one_s
     node.add_blocks(source, values, [0])
     output = start_launch(node, 1, source, 3, serial=2)
     node.finish_task()
+    assert node.tree.statistics[DETACHED_STATISTIC] == 1
     node.finish_task()
     assert (calls, node.tree.summaries[1].reused_tile_count) == ([1], 1)
     node.finish_all_tasks()

@@ -55,6 +55,8 @@ TASK_DIGEST_DTYPE = np.dtype([("stage", "<u4"), ("tile", "<u8"), ("digest", "<u8
 """The record of one finished block, which is named by its first tile."""
 LATE_RESULT_TILE = (1 << 64) - 1
 """A record with this tile precedes that of a block whose result reaches the driver after its digest."""
+DETACHED_STATISTIC = "detached_tasks_finished"
+"""Counts the tasks that have finished tiles after the end of their epoch. They are adopted later."""
 _pack_task_digest = struct.Struct("<IQQ").pack
 
 

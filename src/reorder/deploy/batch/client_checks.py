@@ -16,6 +16,7 @@ from reorder.driver.frontend.session import Session
 from reorder.driver.frontend.waiting import Waiter
 from reorder.errors import SHUTDOWN_MESSAGE, ClusterError
 from reorder.protocol.cluster import View
+from reorder.protocol.tree import DETACHED_STATISTIC
 from reorder.transport.credentials import ConnectionInfo
 
 POLL_SECONDS = 0.2
@@ -128,7 +129,9 @@ class JobMonitor:
         """A task restarts when its job is replaced, so one that is too long would use up the allocation."""
         progress = self._progress
         has_progress = self._channel.inspect_core(
-            lambda core: progress.check_entries(core.window.get_entries())
+            lambda core: progress.check_entries(
+                core.window.get_entries(), core.statistics[DETACHED_STATISTIC]
+            )
         )
         if has_progress or not self._generations:
             self._generations = [job_ids]

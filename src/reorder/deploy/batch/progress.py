@@ -19,9 +19,14 @@ class LaunchProgress:
         """Of one epoch. It covers the tiles of unfinished blocks, and the tasks without a digest."""
         self._digests, self._offset = bytearray(), 0
         """The task_digests of the current dispatch, and the bytes that have been read."""
+        self._detached_count = 0
 
-    def check_entries(self, entries: Iterable[Entry]) -> bool:
-        """Return whether something new has finished since the previous call, or no launch is running."""
+    def check_entries(self, entries: Iterable[Entry], detached_count: int = 0) -> bool:
+        """Return whether something new has finished since the previous call, or no launch is running.
+
+        detached_count is the client's DETACHED_STATISTIC.
+        """
+        has_detached_result, self._detached_count = detached_count > self._detached_count, detached_count
         entry = next((item for item in entries if item.origin and item.state < EntryState.COMPLETE), None)
         if entry is None or entry.position > self._position:
             self._position, self._blocks, self._max_tile_count = entry.position if entry else -1, set(), 0
@@ -35,4 +40,4 @@ class LaunchProgress:
         self._digests, self._offset = entry.task_digests, len(entry.task_digests)
         self._blocks.update(records[["stage", "tile"]].tolist())
         self._max_tile_count = max(self._max_tile_count, entry.summary.tile_count)
-        return (len(self._blocks), self._max_tile_count) != previous
+        return has_detached_result or (len(self._blocks), self._max_tile_count) != previous

@@ -29,6 +29,10 @@ class EffectBarrier:
         """Return whether entry waits for an epoch that the leader has planned."""
         return self._link.are_effects_paused and self._has_new_effects(entry)
 
+    def is_delayed(self, entry: Entry) -> bool:
+        """Return whether entry, which runs alone, waits for an epoch or for the leases of former members."""
+        return self.is_paused(entry) or not all(map(self._link.have_former_leases_expired, (False, True)))
+
     def _has_new_effects(self, entry: Entry) -> bool:
         return entry.side_effects and entry.position > self._effect_position
 

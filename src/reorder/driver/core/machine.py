@@ -11,6 +11,7 @@ from reorder.driver.core.cached_versions import CachedVersions
 from reorder.driver.core.commit import Committer
 from reorder.driver.core.committed_reads import FIRST_REQUEST_ID, CommittedReads
 from reorder.driver.core.cut_policy import MIN_LARGE_CUT_BYTES, CutPolicy, CutUrgency
+from reorder.driver.core.deadlock import DeadlockMonitor
 from reorder.driver.core.dispatch import Dispatcher
 from reorder.driver.core.effect_barrier import EffectBarrier
 from reorder.driver.core.fusing_window import FusingWindow
@@ -94,6 +95,7 @@ class DriverCore:
         self.window = FusingWindow(self.versions, self.statistics, self._record_squash, fusion)
         self.observations = ObservationTracker(trusts_replay=settings.commit_interval > 0)
         self.recovery = RecoveryPolicy(settings)
+        self._deadlocks = DeadlockMonitor()
         self.kernels = KernelHistory()
         self.refiller = Refiller(self.cached_versions, self.statistics)
         self.view: View | None = None
@@ -333,6 +335,23 @@ class DriverCore:
             self.tables.snapshot.record_loss(self.tables.committed)
         if recovery.has_stall_timed_out and self.committer.is_idle:
             self._abandon_work()
+        is_waiting = self._awaits_outside_event()
+        if state := self._deadlocks.check_state(window, self.committer, self._requests, is_waiting, now):
+            if self._replay.is_restoring:
+                self._replay.replay_in_full()
+            self._roll_back_to_commit(ClusterError(state))
+
+    def _awaits_outside_event(self) -> bool:
+        """Whether the program, the coordinators, a lease or another timeout will end the present wait."""
+        oldest = self.window.get_oldest_entry()
+        return (
+            self.failure is not None
+            or self.window.fault is not None
+            or self.recovery.is_stalled
+            or self._replay.needs_epoch
+            or self.refiller.needs_epoch
+            or (oldest is not None and oldest.runs_alone and self.effect_barrier.is_delayed(oldest))
+        )
 
     # The pipeline
 

@@ -48,6 +48,7 @@ from reorder.protocol.messages import (
     TaskSummary,
 )
 from reorder.protocol.stealing import WorkResult
+from reorder.protocol.tree import DETACHED_STATISTIC
 from reorder.storage.interface import StorageFullError
 
 
@@ -72,7 +73,7 @@ class TaskTable:
     def begin_epoch(self, context: EpochContext, exchange: BufferExchange) -> None:
         if self.tasks:
             raise RuntimeError(f"epoch={context.epoch} begins while {len(self.tasks)} tasks are open")
-        self.backlog = LaunchBacklog(context)
+        self.backlog, self._statistics = LaunchBacklog(context), context.tree.statistics
         self.reporter = OutputReporter(exchange, self.backlog)
 
     def end_epoch(self) -> None:
@@ -329,6 +330,8 @@ class TaskTable:
             self.resolve_dependency(task.attempt.waiting_task)
 
     def _keep_detached_result(self, task: Task, result: TaskResult) -> None:
+        if result.status != TaskStatus.STOPPED or result.tile != task.key[2]:
+            self._statistics[DETACHED_STATISTIC] += 1
         if isinstance(task, Subtask):
             self.splits[task.parent].add_run(task, result)
         elif isinstance(task, BlockTask):
