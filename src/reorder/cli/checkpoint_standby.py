@@ -143,7 +143,8 @@ class CommitReader:
             cause = error
         if unsaved_names := series.list_unsaved_names(self.names):
             raise ClusterError(series.describe_unsaved_names(self.names, unsaved_names, cause))
-        mark_cluster_saved(self.store, series.cluster_id)
+        if not is_cancelled.is_set():  # Otherwise a client has attached, and may publish.
+            mark_cluster_saved(self.store, series.cluster_id)
 
     def needs_tasks(self, address: str) -> bool:
         """Return whether the wall time would end this process's write, or a name that it cannot read."""

@@ -460,7 +460,8 @@ class Checkpointer:
         record_latest_checkpoint(self._session, self.store, describe_checkpoint(written.manifest))
         register_refill_sources(self._session, self.series, written.manifest, written.names)
         self.series.record_checkpoint(written.manifest)
-        mark_cluster_open(self.store, self.series.cluster_id)
+        if not self._is_ending:
+            mark_cluster_open(self.store, self.series.cluster_id)
 
     def _prune_store(self) -> None:
         try:
