@@ -82,6 +82,22 @@ def test_hung_refill_does_not_delay_an_unrelated_launch(monkeypatch):
         assert session.backend.get_time() - start_time < timeout / 4
 
 
+def test_cancellation_ends_a_refill_whose_epoch_has_not_begun():
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = ro.asarray(VALUES, chunks=2).persist()
+        add_refill_source(session, array, HungStore())
+        run.restart_nodes(keeps_disks=False)
+        session.default_mode = "deferred"
+        array.map_blocks(kernels.transform_tile, step=1, dtype=np.int64)
+        while not session.channel._core.refiller.needs_epoch:
+            session.backend.sleep(1e-5)
+        start_time = session.backend.get_time()
+        session.cancel()
+        np.testing.assert_array_equal(ro.asarray(VALUES).persist().compute(), VALUES)
+        assert session.backend.get_time() - start_time < scheduler.REFILL_TIMEOUT / 4
+
+
 @pytest.mark.parametrize("is_damaged", [False, True])
 def test_repeated_reads_of_a_lost_block_raise_no_other_error(is_damaged):
     run = DurableRun(0)

@@ -191,7 +191,7 @@ class Refiller:
 
     def cancel(self) -> None:
         """A read may hang. The blocks that remain lost are refilled at their next use."""
-        self._is_cancelled = True
+        self._is_cancelled = bool(self._pending) or self.needs_epoch
 
     def handle_tick(self, now: float, has_work: bool) -> None:
         if not self._pending or self._used_blocks or not has_work:
@@ -203,7 +203,8 @@ class Refiller:
 
     def begin_epoch(self, dispatcher: Dispatcher) -> None:
         view, is_requested = dispatcher.view, self.needs_epoch and dispatcher.can_dispatch
-        self._pending, self._sequence, self._is_cancelled, self.needs_epoch = {}, NO_SEQUENCE, False, False
+        self._pending, self._sequence, self.needs_epoch = {}, NO_SEQUENCE, False
+        self._is_cancelled &= is_requested
         if not is_requested:
             self._used_blocks, self._unreadable_versions = {}, set()
             if not dispatcher.can_dispatch or all(
@@ -223,10 +224,11 @@ class Refiller:
     def advance(self, dispatcher: Dispatcher) -> bool:
         """Return whether the pipeline has to wait."""
         if not self._pending:
+            self._is_cancelled &= self.needs_epoch
             return self.needs_epoch
         tree, sequence = dispatcher.tree, self._sequence
         if self._is_cancelled:
-            self._pending, self._used_blocks = {}, {}
+            self._pending, self._used_blocks, self._is_cancelled = {}, {}, False
             if sequence:
                 dispatcher.squash_after((sequence, -1, -1), sequence)
         elif (fault := tree.launches.fault) is not None and fault.key[0] == sequence:
