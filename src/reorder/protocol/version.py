@@ -60,6 +60,8 @@ class Placement(Struct, frozen=True, array_like=True, omit_defaults=True, gc=Fal
     offset: int
     assignments: bytes = b""
     """If not empty, the only blocks that exist, with their shards. Such a placement is never committed."""
+    period: int = 0
+    """If not 0, only the first period blocks are spread, and the others repeat them. Never committed."""
 
     def assign_blocks(self, shards: Mapping[int, int]) -> "Placement":
         """Return the placement that has only the blocks that are keys of shards."""
@@ -72,19 +74,20 @@ class Placement(Struct, frozen=True, array_like=True, omit_defaults=True, gc=Fal
     def get_shard(self, block: int) -> int:
         if self.assignments:
             return _decode_assignments(self.assignments)[0][block]
-        return (self.offset + block * self.shard_count // self.block_count) % self.shard_count
+        count = self.period or self.block_count
+        return (self.offset + block % count * self.shard_count // count) % self.shard_count
 
     def get_blocks(self, shard: int) -> Sequence[int]:
-        """Return the blocks of one shard, in constant time."""
+        """Return the blocks of one shard, without a visit to the others."""
         if self.assignments:
             return _decode_assignments(self.assignments)[1].get(shard, ())
         if shard >= self.shard_count:
             return range(0)
-        rank = (shard - self.offset) % self.shard_count
-        return range(
-            -(-rank * self.block_count // self.shard_count),
-            -(-(rank + 1) * self.block_count // self.shard_count),
-        )
+        rank, count = (shard - self.offset) % self.shard_count, self.period or self.block_count
+        blocks = range(-(-rank * count // self.shard_count), -(-(rank + 1) * count // self.shard_count))
+        if not self.period:
+            return blocks
+        return sorted(block for first in blocks for block in range(first, self.block_count, self.period))
 
 
 class Version(Struct, frozen=True, eq=False, array_like=True, gc=False):

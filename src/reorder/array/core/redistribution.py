@@ -5,6 +5,7 @@ from math import prod
 
 from reorder.array.core.column_strips import plan_strip_widths, store_strips
 from reorder.array.core.materialization import MaterializationPolicy
+from reorder.array.core.shuffle_waves import plan_waves
 from reorder.driver.call_site import raises_on_floating_point
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.buffers import MIN_FRAGMENT_BYTES, plan_buffer_loop
@@ -20,6 +21,7 @@ from reorder.protocol.grid import (
     get_bounds,
     get_chunk_counts,
 )
+from reorder.protocol.version import Placement
 
 MAX_FAN_IN = 64
 """If a block would read more than MAX_FAN_IN fragments below MIN_FRAGMENT_BYTES, the cost per
@@ -70,10 +72,30 @@ def store_tiles(launch: Launch, expression: Expression, tiles: Grid) -> Stored:
     ):
         return launch.evaluate(expression, tiles)
     if not ((launch.fallible or raises_on_floating_point()) and has_map(expression)):
-        return redistribute(launch, _store_shuffle_input(launch, expression, tiles), tiles)
+        return _shuffle_in_waves(launch, expression, tiles) or redistribute(
+            launch, _store_shuffle_input(launch, expression, tiles), tiles
+        )
     result = launch.evaluate(expression, tiles)
     launch.regrouped_stage = launch.stages[-1]
     return result
+
+
+def _shuffle_in_waves(launch: Launch, expression: Expression, tiles: Grid) -> Stored | None:
+    """Return None unless both steps of the shuffle of the file cross the network, and stay in memory."""
+    cluster = launch.session.cluster_shape
+    if cluster.node_count <= MAX_PEER_COUNT or get_policy(launch).would_spill(3 * get_nbytes(expression)):
+        return None
+    read_loop = plan_buffer_loop(cluster, expression, tiles, launch.origin.launch_index)
+    source_blocks = get_output_blocks(read_loop, make_identity_axes(len(tiles)), expression.shape)
+    loop, blocks = plan_blocks(launch, expression, tiles)
+    if not _find_middle_blocks(launch, expression, source_blocks, blocks):
+        return None
+    if (plan := plan_waves(cluster, source_blocks, blocks)) is None:
+        return None
+    for step in (read_loop, plan_tile_loop(plan.middle_blocks, cluster.shard_count)):
+        placement = Placement(step.placement.block_count, cluster.shard_count, 0, period=plan.period)
+        expression = _store_blocks(launch, expression, Loop(step.tiles, step.blocks, placement))
+    return _store_blocks(launch, expression, loop)
 
 
 def _store_shuffle_input(launch: Launch, expression: Expression, tiles: Grid) -> Expression:

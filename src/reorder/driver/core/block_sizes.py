@@ -12,7 +12,8 @@ from reorder.protocol.version import Placement, Version
 
 def get_primaries(placement: Placement, view: View) -> NDArray[np.intp]:
     """Return the index of the member that computes and holds each block."""
-    ranks = np.arange(placement.block_count) * placement.shard_count // placement.block_count
+    count = placement.period or placement.block_count
+    ranks = np.arange(placement.block_count) % count * placement.shard_count // count
     primaries: NDArray[np.intp] = np.array([shard.holders[0] for shard in view.shards])
     return primaries[(placement.offset + ranks) % placement.shard_count]
 
