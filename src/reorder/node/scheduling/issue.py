@@ -15,6 +15,7 @@ from reorder.node.scheduling.states import (
 )
 from reorder.node.scheduling.task import (
     Attempt,
+    BlockTask,
     Task,
 )
 from reorder.primitives.expressions import Source, iterate_leaves
@@ -41,6 +42,11 @@ AFFINITY_DELAY = 0.1
 See journal/decisions/decoded-cache.md.
 """
 AFFINITY_HISTORY_LENGTH = 4
+STORE_WAIT_SECONDS = 1.0
+"""A built-in task that has talked to an object store for this long lends its core to one more task.
+
+See journal/decisions/waiting-for-the-store.md.
+"""
 
 _LAST_PRIORITY = (SequenceNumber(1 << 62), 0, 0)
 
@@ -50,6 +56,8 @@ class IssueQueue:
 
     It waits for the store during much of its time, and its executor is not confined. In an ordinary slot it
     would leave a core idle, and make the confined executor release its heap.
+
+    A third set of slots runs further reads and writes beside those that wait for an object store.
     """
 
     def __init__(self, slot_count: int, budget: ScratchBudget) -> None:
@@ -63,6 +71,9 @@ class IssueQueue:
         self._ready_probes: deque[Task] = deque()
         """Like _ready_copies, for those that precede all others."""
         self._idle_writer_slots = list(reversed(range(slot_count, 2 * slot_count)))
+        self._idle_spare_slots = list(reversed(range(2 * slot_count, 3 * slot_count)))
+        self._waiting_count = 0
+        """As of the last tick, the running tasks that have reached STORE_WAIT_SECONDS."""
         self._ready_writers: list[Task] = []
         """Like ready. No other task starts while one of them waits, which bounds the unwritten blocks."""
         self.running: dict[int, Task] = {}
@@ -106,7 +117,9 @@ class IssueQueue:
             self._ready_copies.popleft()
         if self._ready_writers and self._has_ready_writer():
             return self._pop_writer()
-        if not (self._idle_slots and self.ready) or (task := self.get_oldest_task()) is None:
+        if not self._idle_slots:
+            return self._pop_spare_task() if self._waiting_count else None
+        if not self.ready or (task := self.get_oldest_task()) is None:
             return None
         if self._budget.is_waiting() or (self.running and not self._can_start(task)):
             return None
@@ -130,6 +143,26 @@ class IssueQueue:
         self._delayed_task = None
         heappop(self.ready).set_state(WAITING)
         return task
+
+    def _pop_spare_task(self) -> Task | None:
+        """Return the oldest task if it talks to an object store too. Its process counts as a client."""
+        busy_count = self._slot_count - len(self._idle_spare_slots)
+        if busy_count >= self._waiting_count or (task := self.get_oldest_task()) is None:
+            return None
+        if not self._makes_requests(task) or self.get_stale_effect_tasks():
+            return None
+        if self._budget.is_waiting() or self._is_storage_full:
+            return None
+        if not (self._find_slots(task) and self._budget.can_start(task, self.running.values())):
+            return None
+        self.remove_task(task)
+        return task
+
+    def _makes_requests(self, task: Task) -> bool:
+        """Only a writer or a plain read qualifies, because any other task may spend its time computing."""
+        stage = task.stage
+        is_transfer = stage.kernel is None or stage.is_writer(task.launch.command.side_effects)
+        return type(task) is BlockTask and is_transfer and self._budget.clients.makes_requests(task)
 
     def _has_ready_writer(self) -> bool:
         while self._ready_writers and self._ready_writers[0].state is not READY:
@@ -174,8 +207,10 @@ class IssueQueue:
 
     def _find_slots(self, task: Task) -> Collection[int]:
         """Return the idle slots in which task may run. The last was vacated most recently."""
-        slots = self._idle_writer_slots if task.stage.writes_scratch else self._idle_slots
-        return self._budget.clients.filter_slots(task, slots)
+        slots = self._idle_slots or self._idle_spare_slots
+        return self._budget.clients.filter_slots(
+            task, self._idle_writer_slots if task.stage.writes_scratch else slots
+        )
 
     def _can_start(self, task: Task) -> bool:
         has_slot = bool(self._idle_slots and self._find_slots(task)) and not self._is_storage_full
@@ -200,6 +235,8 @@ class IssueQueue:
             *_, slot = slots
         if task.stage.writes_scratch:
             self._idle_writer_slots.remove(slot)
+        elif slot >= self._slot_count:
+            self._idle_spare_slots.remove(slot)
         else:
             del self._idle_slots[slot]
         self._budget.clients.record_slot(task, slot)
@@ -215,8 +252,10 @@ class IssueQueue:
         task = self.running.pop(slot)
         if slot < self._slot_count:
             self._idle_slots[slot] = None
-        else:
+        elif slot < 2 * self._slot_count:
             self._idle_writer_slots.append(slot)
+        else:
+            self._idle_spare_slots.append(slot)
         self._is_storage_full = False
         if not self.running:
             self._budget.end_reservation()
@@ -231,6 +270,11 @@ class IssueQueue:
         grow, so the least tile that can still fail always gets a core, however many tiles never end.
         """
         victims = []
+        self._waiting_count = sum(
+            tick.now - task.attempt.start_time >= STORE_WAIT_SECONDS and self._makes_requests(task)
+            for task in self.running.values()
+            if task.state is RUNNING
+        )
         for slot, task in self.running.items():
             task.attempt.record_tile(tick.current_tiles[slot], tick.now)
             task.attempt.is_exit_overdue = tick.now >= task.attempt.exit_deadline

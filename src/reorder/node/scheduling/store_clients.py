@@ -39,6 +39,10 @@ class StoreClients:
             return idle_slots
         return [slot for slot in idle_slots if slot in self._slots[process]]
 
+    def makes_requests(self, task: Task) -> bool:
+        """Return whether the executor of task itself talks to an object store."""
+        return self._get_process(task) is _Process.UNCONFINED_EXECUTOR
+
     def record_slot(self, task: Task, slot: int) -> None:
         if (process := self._get_process(task)) is not None and slot not in self._slots[process]:
             self._slots[process].add(slot)
