@@ -8,9 +8,11 @@ import pytest
 import reorder as ro
 from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.redistribution import MAX_PEER_COUNT
+from reorder.array.core.shuffle_waves import plan_waves
 from reorder.driver.frontend.session import Session
 from reorder.primitives.planning import ClusterShape
-from reorder.protocol.grid import decode_chunks, get_chunk_counts, split_region
+from reorder.protocol.grid import decode_chunks, get_cell_region, get_chunk_counts, split_region
+from reorder.protocol.version import Placement
 from tests.capacity_support import VALUES, connect_with_capacity
 
 
@@ -133,3 +135,26 @@ def test_rechunk_commits_no_intermediate_version_that_would_overfill_a_node():
             values = values.rechunk(chunks := chunks[::-1])
             values = values.map_blocks(np.negative, dtype=int)
         np.testing.assert_array_equal(values, expected)
+
+
+@pytest.mark.parametrize(
+    ("executor_count", "source_count", "counts"), [(467, 4000, (39, 78)), (9600, 350_000, (721, 720))]
+)
+def test_every_wave_of_a_shuffle_uses_the_same_few_peers(executor_count, source_count, counts):
+    cluster = ClusterShape(8 * executor_count, 1 << 23, shards_per_executor=8, node_count=executor_count)
+    source_blocks = (((3, source_count),), *[((36 * count, 1),) for count in counts])
+    blocks = (((3 * source_count, 1),), *[((36, count),) for count in counts])
+    middle_blocks, period = plan_waves(cluster, source_blocks, blocks)
+    middle = Placement(prod(get_chunk_counts(middle_blocks)), cluster.shard_count, 0, period=period)
+    source = Placement(source_count, cluster.shard_count, 0, period=period)
+
+    def find_peers(placement, grid, region):
+        return {placement.get_shard(index) for index, _ in split_region(grid, region)}
+
+    row_length = prod(get_chunk_counts(middle_blocks)[1:])
+    own_blocks = middle.get_blocks(middle.get_shard(period // 2))
+    regions = [get_cell_region(middle_blocks, block) for block in own_blocks]
+    assert 0.9 * executor_count < period <= executor_count
+    assert list(own_blocks) == list(range(period // 2, middle.block_count, period))
+    assert len(set().union(*(find_peers(source, source_blocks, item) for item in regions))) == row_length
+    assert len(find_peers(middle, middle_blocks, get_cell_region(blocks, 0))) == period // row_length
