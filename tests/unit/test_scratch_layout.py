@@ -164,9 +164,11 @@ def test_writers_of_one_object_may_choose_different_codecs(tmp_path, monkeypatch
 def test_only_a_fast_store_gets_unshuffled_pages():
     scratch_pages.record_write("fast", 64 << 20, 0.05)
     scratch_pages.record_write("fast", 64 << 20, 1.0)
-    scratch_pages.record_write("slow", 64 << 20, 1.0)
+    scratch_pages.record_write("slow", 64 << 20, 0.3)
+    scratch_pages.record_write("link", 64 << 20, 1.0)
     assert scratch_pages.choose_codec("fast") == scratch_pages.LZ4
     assert scratch_pages.choose_codec("slow") == scratch_pages.SHUFFLED_LZ4
+    assert scratch_pages.choose_codec("link") == scratch_pages.SHUFFLED_ZSTD
 
 
 def test_any_damaged_byte_of_a_table_or_page_is_reported(tmp_path):

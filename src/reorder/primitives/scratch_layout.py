@@ -3,8 +3,9 @@
 An object holds one cell of the grid `objects`. Its *fragments* are its intersections with the cells of the
 grid `ranges`. It begins with the values of each fragment, in C order, as one *segment*. A copy of each face
 that a neighbor's halo can include is a further segment. The faces of one side follow each other, so that a
-halo takes few requests. A segment is a sequence of *pages*, each of which has
-some rows along axis 0 in C order. scratch_pages has the bytes of a page.
+halo takes few requests. With omits_faces, the first segment has only the interior, which no face includes.
+A segment is a sequence of *pages*, each of which has some rows along axis 0 in C order. scratch_pages has
+the bytes of a page.
 """
 
 from collections.abc import Iterator, Sequence
@@ -16,6 +17,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.primitives.scratch_pages import get_entropy_page_bytes
 from reorder.primitives.tiling import merge_runs, slice_grid
 from reorder.protocol.grid import (
     Chunks,
@@ -105,6 +107,8 @@ class _Fragments(NamedTuple):
     grid: Grid
     itemsize: int
     face_axes: tuple[int, ...]
+    large_page_bytes: int
+    omits_faces: bool
 
 
 class ScratchLayout(NamedTuple):
@@ -112,11 +116,23 @@ class ScratchLayout(NamedTuple):
     ranges: Grid
     itemsize: int
     has_faces: bool
+    large_page_bytes: int = 0
+    """If not 0, the most bytes of a page of several rows, except in a face."""
+    omits_faces: bool = False
 
     def _get_fragments(self, object_region: Region) -> _Fragments:
         counts = get_chunk_counts(self.ranges)
         face_axes = tuple([axis for axis in range(1, len(counts)) if self.has_faces and counts[axis] > 1])
-        return _Fragments(slice_grid(self.ranges, object_region), self.itemsize, face_axes)
+        grid = slice_grid(self.ranges, object_region)
+        return _Fragments(grid, self.itemsize, face_axes, self.large_page_bytes, self.omits_faces)
+
+    def adapt_to_object_store(self) -> "ScratchLayout":
+        """Return the layout with the fewest stored bytes. It takes more copies, and reads rows less exactly.
+
+        A whole fragment remains one range only if its object has no other, whose faces would lie in between.
+        """
+        page_bytes = get_entropy_page_bytes(self.itemsize)
+        return self._replace(large_page_bytes=page_bytes, omits_faces=self.objects == self.ranges)
 
     def list_segments(self, object_index: int) -> list[Segment]:
         fragments = self._get_fragments(get_cell_region(self.objects, object_index))
@@ -150,11 +166,12 @@ class ScratchLayout(NamedTuple):
 
 @lru_cache(maxsize=256)
 def _plan_segments(fragments: _Fragments) -> tuple[list[list[Segment]], int]:
-    """Return the segments of each fragment, of which the first has all its values, and the page count."""
+    """Return the segments of each fragment, of which all but the first are faces, and the page count."""
     wholes = [
         part for _, part in split_region(fragments.grid, make_full_region(get_grid_shape(fragments.grid)))
     ]
-    regions = list(enumerate(wholes))
+    omitted_axes = fragments.face_axes if fragments.omits_faces else ()
+    regions = [(index, _get_interior(whole, omitted_axes)) for index, whole in enumerate(wholes)]
     for axis, is_last in product(fragments.face_axes, (False, True)):
         for index, whole in enumerate(wholes):
             start, stop = whole[axis]
@@ -165,9 +182,35 @@ def _plan_segments(fragments: _Fragments) -> tuple[list[list[Segment]], int]:
     for index, region in regions:
         row_bytes = fragments.itemsize * prod(get_region_shape(region)[1:])
         page_rows = 1 if row_bytes >= MIN_PAGE_BYTES else SHARED_PAGE_BYTES // row_bytes
+        if fragments.large_page_bytes and not result[index]:
+            page_rows = max(1, fragments.large_page_bytes // row_bytes)
         result[index].append(segment := Segment(region, page_count, row_bytes, page_rows))
         page_count = segment.stop_page
     return result, page_count
+
+
+def _get_interior(fragment: Region, face_axes: Sequence[int]) -> Region:
+    for axis in face_axes:
+        start, stop = fragment[axis]
+        width = get_face_width(stop - start)
+        fragment = replace_range(fragment, axis, start + width, stop - width)
+    return fragment
+
+
+def _assign_segments(part: Region, segments: Sequence[Segment]) -> list[tuple[Segment, Region]]:
+    """Divide part of a fragment among its segments. One face is preferred to a larger segment."""
+    first, *faces = segments
+    if segment := next((item for item in (*faces, first) if contains_region(item.region, part)), None):
+        return [(segment, part)]
+    axis, cut = next(
+        (axis, cut)
+        for axis, (start, stop) in enumerate(part)
+        for cut in first.region[axis]
+        if start < cut < stop
+    )
+    start, stop = part[axis]
+    halves = replace_range(part, axis, start, cut), replace_range(part, axis, cut, stop)
+    return [item for half in halves for item in _assign_segments(half, segments)]
 
 
 def _plan_reads(fragments: _Fragments, region: Region, row_data: bytes | None) -> list[PageRead]:
@@ -177,9 +220,13 @@ def _plan_reads(fragments: _Fragments, region: Region, row_data: bytes | None) -
     """
     reads, all_segments = [], _plan_segments(fragments)[0]
     rows = None if row_data is None else np.frombuffer(row_data, np.int64) + region[0][0]
-    for index, part in split_region(fragments.grid, region):
-        whole, *faces = all_segments[index]
-        segment = next((face for face in faces if contains_region(face.region, part)), whole)
+    for segment, part in (
+        item
+        for index, overlap in split_region(fragments.grid, region)
+        for item in sorted(
+            _assign_segments(overlap, all_segments[index]), key=lambda item: item[0].first_page
+        )
+    ):
         (start, stop), origin = part[0], segment.region[0][0]
         step = segment.page_rows * max(1, MAX_READ_BYTES // segment.page_bytes)
         for first in range(start - (start - origin) % step, stop, step):

@@ -110,6 +110,7 @@ class ScratchPlanner(PassPlanner):
         self, layout: ScratchLayout, dtype_code: str, is_result: bool
     ) -> tuple[ScratchArray, Source]:
         self.is_scratch_used = True
+        layout = layout.adapt_to_object_store() if self._allocator.is_remote else layout
         if is_result and self._repeated_arrays:
             assert self._repeated_arrays[0][0].layout == layout
             return self._repeated_arrays.pop(0)
