@@ -7,8 +7,14 @@ import os
 
 MAX_UNCHECKED_SECONDS = 0.002
 """Tasks that have run this long in total can have touched only a few MB of new memory."""
-_M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX = -1, -3, -4
 _MAX_C_INT = 2**31 - 1
+
+
+def disable_heap_retention() -> None:
+    """Return large freed buffers to the system at once. By default each thread could keep 64 MB of them."""
+    for parameter in (_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX):
+        ctypes.CDLL(None).mallopt(parameter, 1 << 20)
 
 
 class ExecutorHeap:

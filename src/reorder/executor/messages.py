@@ -34,10 +34,12 @@ class ExecutorConfig(Struct, frozen=True):
     output_files: OutputFiles
     is_confined: bool
     heap_bytes: int
+    relay: int
+    """The socket of the node's relay for this slot. It is closed before the first task."""
 
     @property
     def descriptors(self) -> set[int]:
-        return {self.connection, self.progress, *self.arenas, *self.output_files}
+        return {self.connection, self.progress, self.relay, *self.arenas, *self.output_files}
 
 
 class InputPart(Struct, array_like=True, gc=False):

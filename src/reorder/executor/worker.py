@@ -38,8 +38,8 @@ from reorder.executor.messages import (
     TaskStatus,
 )
 from reorder.executor.recomputation import run_recorded_call
+from reorder.executor.relay_client import REMOTE_MARKER, RelayClient, find_remote_stores
 from reorder.executor.result_frames import send_result_frame
-from reorder.executor.scratch_reader import REMOTE_MARKER, ScratchReader, find_remote_stores
 from reorder.executor.setup_runner import SetupRunner
 from reorder.executor.user_tasks import UserTaskMonitor
 from reorder.executor.writer_hooks import install_writer_hooks
@@ -107,8 +107,10 @@ class TaskRunner:
         progress: memoryview,
         monitor: UserTaskMonitor | None = None,
         confine: Callable[[], object] | None = None,
+        shared_relay: socket.socket | None = None,
     ) -> None:
-        """confine is called before the first task, after its setups."""
+        """confine is called before the first task, after its setups. shared_relay is closed before both."""
+        self._shared_relay = shared_relay
         self._setups = SetupRunner(monitor.accept_setup if monitor else nullcontext, confine)
         self._mapper = mapper
         self._monitor = monitor
@@ -166,7 +168,7 @@ class TaskRunner:
             request, stage, manifest
         ):
             return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
-        if (monitor.is_confined or manifest is not None) and not self._prepare_scratch_reader():
+        if not self._prepare_relay(request, stage, monitor.is_confined or manifest is not None):
             return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
         if request.squashed_sequence is not None:  # The squash precedes the functions that this task runs.
             request = replace(request, squashed_sequence=None)
@@ -195,17 +197,28 @@ class TaskRunner:
             )
         return result
 
-    def _prepare_scratch_reader(self) -> bool:
-        """Return False if the stage needs a reader that only a new executor can start."""
-        stores = self._remote_stores
-        if stores.keys() <= self._relayed_store_keys:
-            return True
+    def _prepare_relay(self, request: TaskRequest, stage: Stage, requires_relay: bool) -> bool:
+        """Return False if stage needs a relay to which only a new executor can connect.
 
-        def start_reader() -> None:
-            network_access.open_relayed_source = ScratchReader(stores).open_source
-            self._relayed_store_keys = set(stores)
+        A setup may configure the store's library, so an executor with setups has a relay of its own.
+        """
+        shared_relay, self._shared_relay = self._shared_relay, None
+        with shared_relay or nullcontext():
+            stores = self._remote_stores if requires_relay or stage.writes_scratch else {}
+            if stores.keys() <= self._relayed_store_keys:
+                return True
 
-        return self._setups.schedule_call(start_reader)
+            def connect_relay(relay: socket.socket | None = None) -> None:
+                client = RelayClient(
+                    stores, stage.writes_scratch, request.environment.working_directory, relay
+                )
+                network_access.open_relayed_source, self._relayed_store_keys = client.open_source, set(stores)
+
+            if request.environment.setups or _get_first_environment(request).setups:
+                return not requires_relay or self._setups.schedule_call(connect_relay)
+            if shared_relay is not None:
+                connect_relay(shared_relay)
+            return shared_relay is not None
 
     def _run_on_blocks(
         self,
@@ -388,7 +401,8 @@ def run_executor(config: ExecutorConfig) -> None:
     monitor = UserTaskMonitor(capture, is_confined)
     install_writer_hooks(monitor.ignore_own_changes)
     output_separator.separate_output = capture.separate_output
-    runner = TaskRunner(mapper, capture, progress, monitor, prepare_confinement() if is_confined else None)
+    confine = prepare_confinement() if is_confined else None
+    runner = TaskRunner(mapper, capture, progress, monitor, confine, socket.socket(fileno=config.relay))
     decode_request = msgpack.Decoder(TaskRequest).decode
     open_file_cache.is_enabled = True
     enable_phase_timers()

@@ -14,6 +14,10 @@ PROCESS_BYTES = 20 << 20
 TRANSFER_PROCESS_BYTES = 16 << 20
 TRANSFER_MEMORY_DIVISOR = 16
 """Transfer processes after the first start only within this fraction of memory_limit."""
+CLIENT_PROCESS_BYTES = 75 << 20
+"""Private memory of a process with the client library of an object store, without the data of its tasks."""
+RELAY_PROCESS_BYTES = 90 << 20
+"""The same for one that several executors share."""
 
 
 def compute_transfer_bytes(memory_limit: int, executor_count: int) -> int:
@@ -26,6 +30,16 @@ def compute_arena_bytes(memory_limit: int, executor_count: int) -> int:
     transfer_bytes = compute_transfer_bytes(memory_limit, executor_count)
     process_bytes = PROCESS_BYTES * (1 + executor_count) + transfer_bytes
     return max(memory_limit // 4, int((memory_limit - process_bytes) * ARENA_FRACTION))
+
+
+def compute_share_bytes(arena_bytes: int) -> int:
+    """Return the memory beside the arena, for the temporaries of tasks."""
+    return int(arena_bytes * (1 - ARENA_FRACTION) / ARENA_FRACTION)
+
+
+def compute_relay_count(arena_bytes: int) -> int:
+    """The relays to scratch on an object store take at most half of the share, or there is only one."""
+    return max(1, compute_share_bytes(arena_bytes) // (2 * RELAY_PROCESS_BYTES))
 
 
 @dataclass(frozen=True)

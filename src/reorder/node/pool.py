@@ -35,6 +35,7 @@ from reorder.linux import create_memory_file, read_cpu_seconds
 from reorder.node.descendants import assign_process_tag, kill_tagged_processes
 from reorder.node.effect_fence import EffectFence
 from reorder.node.forking import MAX_STOPPED_CHECKS, fork_child, is_child_stopped
+from reorder.node.relay_pool import RelayPool
 from reorder.primitives.execution import (
     CURRENT_TILE,
     KEYS_REQUESTED,
@@ -55,6 +56,11 @@ _encode_request = msgpack.Encoder().encode
 _logger = logging.getLogger(__name__)
 
 
+def _raise_oom_score() -> None:
+    """If the host runs out of memory, the kernel must kill this child, and not the node with its blocks."""
+    Path("/proc/self/oom_score_adj").write_text(str(EXECUTOR_OOM_SCORE))
+
+
 class RunningTile(NamedTuple):
     slot: int
     tile: int
@@ -68,6 +74,7 @@ class _Executor:
         self.slot = slot
         self.side_effects = not config.is_confined
         self.connection = connection
+        self.relay = config.relay
         self.pid = 0
         self.process_tag: int | None = None
         """Of its latest unconfined task."""
@@ -100,6 +107,7 @@ class ExecutorPool:
         heap_bytes: int,
         on_result: Callable[[int, TaskResult], None],
         on_exit: Callable[[int, int, int], None],
+        relay_count: int = 1,
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._arena_descriptors = arena_descriptors
@@ -111,6 +119,7 @@ class ExecutorPool:
         self._busy: dict[int, _Executor] = {}
         self._crash_outputs: dict[int, str] = {}
         self._fence = EffectFence(fork_child)
+        self._relays = RelayPool(relay_count, _raise_oom_score)
         self._epoch = 0
         self._dispatch_level = get_dispatch_level()
         self._environment: dict[str, str] | None = None
@@ -122,7 +131,7 @@ class ExecutorPool:
         signal.siginterrupt(signal.SIGCHLD, False)
 
     def get_pids(self) -> list[int]:
-        return [executor.pid for executor in self._executors.values()]
+        return [*(executor.pid for executor in self._executors.values()), *self._relays.get_pids()]
 
     def start_executor(self, slot: int, side_effects: bool = False) -> _Executor:
         node_end, executor_end = socket.socketpair()
@@ -133,6 +142,7 @@ class ExecutorPool:
             OutputFiles.create(),
             not side_effects,
             self._heap_bytes,
+            self._relays.get_descriptor(slot),
         )
         os.ftruncate(config.progress, PROGRESS_BYTES)
         executor = _Executor(slot, config, node_end)
@@ -151,8 +161,7 @@ class ExecutorPool:
     def _enter_executor(self, config: ExecutorConfig) -> None:
         if not config.is_confined:
             os.setpgid(0, 0)
-        # If the host runs out of memory, the kernel must kill an executor, and not the node with its blocks.
-        Path("/proc/self/oom_score_adj").write_text(str(EXECUTOR_OOM_SCORE))
+        _raise_oom_score()
         if self._environment is None:
             run_executor(config)
             return
@@ -344,6 +353,9 @@ class ExecutorPool:
             self._on_result(executor.slot, result)
 
     def _reap_executors(self) -> None:
+        ended_relays = self._relays.reap_relays()
+        for executor in self._executors.values() if ended_relays else ():
+            executor.is_outdated |= executor.relay in ended_relays
         for executor in list(self._unreaped):
             if os.waitid(os.P_PID, executor.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
                 self._kill_executor(executor)  # Until it is reaped, the id of its group cannot be reused.
@@ -377,6 +389,7 @@ class ExecutorPool:
     def close(self) -> None:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         self._fence.close()
+        self._relays.close()
         for executor in self._unreaped:
             self._kill_executor(executor)
         while self._unreaped:

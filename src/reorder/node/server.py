@@ -17,7 +17,7 @@ from reorder.executor.dispatch_level import get_dispatch_level
 from reorder.executor.messages import TaskResult
 from reorder.linux import request_time_slice
 from reorder.node.activity import DIRECTORY_VARIABLE, record_activity
-from reorder.node.config import HEAP_DIVISOR, NodeConfig
+from reorder.node.config import HEAP_DIVISOR, NodeConfig, compute_relay_count
 from reorder.node.core_load import CoreLoadSampler
 from reorder.node.disk_identity import DiskIdentity
 from reorder.node.machine import NodeMachine
@@ -95,7 +95,11 @@ class NodeServer:
         )
         heap_bytes = config.arena_bytes // (HEAP_DIVISOR * config.executor_count)
         self._pool = ExecutorPool(
-            self._store.get_arena_descriptors(), heap_bytes, self._handle_result, self._handle_exit
+            self._store.get_arena_descriptors(),
+            heap_bytes,
+            self._handle_result,
+            self._handle_exit,
+            compute_relay_count(config.arena_bytes),
         )
         self._endpoint = Endpoint(
             config.connection.credentials,

@@ -59,7 +59,7 @@ def reads_remote_source(expression: Expression) -> bool:
 
 
 def needs_connection(expression: Expression) -> bool:
-    """Like reads_remote_source, without scratch, which an executor reads through its ScratchReader."""
+    """Like reads_remote_source, without scratch, which an executor reads through a relay."""
     return any(
         type(leaf) is Source and type(leaf.source) is RemotePayload and not leaf.scratch_name
         for leaf in iterate_leaves(expression)

@@ -8,6 +8,7 @@ import errno
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from itertools import islice
 from typing import Any, NamedTuple
 
@@ -19,7 +20,7 @@ from reorder.primitives.block_store import BlockStore, Buffer, RangeRead
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.expressions import Expression, Source, iterate_leaves
 from reorder.primitives.network_access import network_access
-from reorder.primitives.payload import Payload
+from reorder.primitives.payload import Payload, pack_importable
 from reorder.primitives.scratch_layout import PageRead, ScratchLayout, Segment
 from reorder.primitives.scratch_pages import (
     TABLE_ENTRY,
@@ -120,6 +121,12 @@ class ScratchArray:
 
     def _get_key(self, object_index: int) -> str:
         return f"{self.prefix}/{object_index}"
+
+    def pack_writer(self, first_block: tuple[int, ...]) -> Payload:
+        """Return write_block as a kernel. A remote array loads as a source, so that a relay serves it."""
+        if not self.store.is_remote:
+            return pack_importable(partial(self.write_block, first_block))
+        return pack_importable(partial(write_remote_block, self.store.pack_payload(self).data, first_block))
 
     def write_block(self, first_block: tuple[int, ...], context: TaskContext, values: NDArray[Any]) -> None:
         """The kernel of a stage with one tile per object, starting at the index first_block of objects."""
@@ -272,6 +279,10 @@ class ScratchArray:
             f"an array in scratch={self.store.url!r} {state}. Every node and the client must reach that "
             "location, and nothing else may change it. If its objects are lost, compute the array again"
         )
+
+
+def write_remote_block(array_pickle: bytes, *arguments: Any) -> None:
+    Payload(array_pickle).load().write_block(*arguments)
 
 
 def iterate_scratch_sources(expression: Expression) -> Iterator[Source]:

@@ -12,6 +12,7 @@ import s3fs
 import reorder as ro
 from benchmarks.harness.processes import MemorySampler
 from reorder.driver.frontend.passes import PassPlanner
+from reorder.executor import relay_server
 from tests.capacity_support import SERIES_CHUNKS, VALUES, connect_with_capacity, open_archive
 from tests.integration.stores.s3_requests import SECRET
 from tests.support import wait_until
@@ -59,9 +60,9 @@ def series(cluster, options, url, tmp_path):
 
 def list_scratch_readers(cluster):
     readers = []
-    for executor in (child for pid in cluster.node_pids for child in psutil.Process(pid).children()):
+    for child in (item for pid in cluster.node_pids for item in psutil.Process(pid).children(recursive=True)):
         with suppress(psutil.NoSuchProcess):  # An executor of the previous client may be exiting.
-            readers += executor.children()
+            readers += [child] * (child.name() == relay_server.PROCESS_NAME)
     return readers
 
 
@@ -135,7 +136,6 @@ def test_node_with_scratch_stays_within_memory_limit(options, url, tmp_path, is_
         connect_with_capacity(cluster, 0.25, **settings),
         MemorySampler(list(cluster.node_pids)) as sampler,
     ):
-        open_archive(tmp_path).rechunk(SERIES_CHUNKS).map_blocks(
-            lambda tile: -tile, dtype=float
-        ).sum().compute()
+        # A function of this module would import s3fs in each executor, whatever scratch is.
+        open_archive(tmp_path).rechunk(SERIES_CHUNKS).map_blocks(np.negative, dtype=float).sum().compute()
     assert sampler.peak_bytes <= memory_limit

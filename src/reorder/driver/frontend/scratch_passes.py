@@ -291,7 +291,7 @@ class ScratchPlanner(PassPlanner):
     ) -> Version:
         """Write each tile of loop as one object. Return the marker, which has one element per object."""
         marker = self._make_output(loop, OutputSpec(*get_digest_layout(loop.tiles)))
-        kernel = pack_importable(partial(array.write_block, first_block))
+        kernel = array.pack_writer(first_block)
         operand = Operand(Stored(version), make_identity_axes(len(loop.tiles)))
         writer = Stage(loop, (operand,), (marker,), WriterPayload(kernel.data) if is_result else kernel)
         writer.takes_context = writer.writes_scratch = True

@@ -5,7 +5,7 @@ from collections.abc import Collection
 from functools import lru_cache
 from math import prod
 
-from reorder.node.config import ARENA_FRACTION, HEAP_DIVISOR, PROCESS_BYTES
+from reorder.node.config import ARENA_FRACTION, HEAP_DIVISOR, PROCESS_BYTES, compute_share_bytes
 from reorder.node.scheduling.store_clients import StoreClients
 from reorder.node.scheduling.task import (
     StolenTask,
@@ -65,8 +65,8 @@ class ScratchBudget:
         self._store = store
         self._arena_bytes = arena_bytes
         cache_bytes = get_cache_capacity(arena_bytes // HEAP_DIVISOR)
-        self._share_bytes = int(arena_bytes * (1 - ARENA_FRACTION) / ARENA_FRACTION) - cache_bytes
-        self.clients = StoreClients(int(arena_bytes * (1 - ARENA_FRACTION) / ARENA_FRACTION))
+        self._share_bytes = compute_share_bytes(arena_bytes) - cache_bytes
+        self.clients = StoreClients(arena_bytes)
         self._is_waiting = False
         self._writer_count = 0
         """The most writers of scratch that have run at once. Their processes have no share of their own."""

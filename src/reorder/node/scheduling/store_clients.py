@@ -3,13 +3,17 @@
 from collections.abc import Collection
 from enum import Enum, auto
 
+from reorder.node.config import (
+    CLIENT_PROCESS_BYTES,
+    RELAY_PROCESS_BYTES,
+    compute_relay_count,
+    compute_share_bytes,
+)
 from reorder.node.scheduling.task import Task
 from reorder.primitives.expressions import Source, iterate_leaves
 from reorder.primitives.payload import Payload
 from reorder.primitives.stage import Stage
 
-CLIENT_PROCESS_BYTES = 75 << 20
-"""Private memory of a process with one of CLIENT_LIBRARIES, without the temporaries of its task."""
 CLIENT_LIBRARIES = (b"s3fs", b"gcsfs", b"adlfs")
 """The pickle of a source or a sink names the library that loading it imports."""
 MAX_KNOWN_STAGES = 1024
@@ -21,21 +25,29 @@ class _Process(Enum):
     UNCONFINED_EXECUTOR = auto()
     SCRATCH_READER = auto()
     SCRATCH_WRITER = auto()
+    SHARED_RELAY = auto()
+    """Replaces the last two, unless the launch has setups. See node.relay_pool."""
 
 
 class StoreClients:
-    """The processes of each kind take at most share_bytes, or there is only one of them."""
+    """The processes of each kind take at most the share beside the arena, or there is only one of them."""
 
-    def __init__(self, share_bytes: int) -> None:
+    def __init__(self, arena_bytes: int) -> None:
         self.nbytes = 0
-        self._max_slot_count = max(1, share_bytes // CLIENT_PROCESS_BYTES)
+        self._max_slot_count = max(1, compute_share_bytes(arena_bytes) // CLIENT_PROCESS_BYTES)
+        self._relay_count = compute_relay_count(arena_bytes)
         self._slots: dict[_Process, set[int]] = {process: set() for process in _Process}
         self._processes: dict[int, _Process | None] = {}
         """By hash of an encoded stage, so that its expressions are traversed once and are not retained."""
 
     def filter_slots(self, task: Task, idle_slots: Collection[int]) -> Collection[int]:
         """Return those of idle_slots in which task may run, in their order."""
-        if (process := self._get_process(task)) is None or len(self._slots[process]) < self._max_slot_count:
+        process = self._get_process(task)
+        if (
+            process is None
+            or process is _Process.SHARED_RELAY
+            or len(self._slots[process]) < self._max_slot_count
+        ):
             return idle_slots
         return [slot for slot in idle_slots if slot in self._slots[process]]
 
@@ -44,9 +56,11 @@ class StoreClients:
         return self._get_process(task) is _Process.UNCONFINED_EXECUTOR
 
     def record_slot(self, task: Task, slot: int) -> None:
-        if (process := self._get_process(task)) is not None and slot not in self._slots[process]:
+        if (process := self._get_process(task)) is _Process.SHARED_RELAY:
+            slot %= self._relay_count
+        if process is not None and slot not in self._slots[process]:
             self._slots[process].add(slot)
-            self.nbytes += CLIENT_PROCESS_BYTES
+            self.nbytes += RELAY_PROCESS_BYTES if process is _Process.SHARED_RELAY else CLIENT_PROCESS_BYTES
 
     def _get_process(self, task: Task) -> _Process | None:
         launch, stage_index = task.launch, task.key[1]
@@ -54,7 +68,10 @@ class StoreClients:
             if len(self._processes) >= MAX_KNOWN_STAGES:
                 self._processes.clear()
             self._processes[key] = _find_process(launch.descriptor.stages[stage_index], launch.payloads)
-        return self._processes[key]
+        process = self._processes[key]
+        is_relayed = process in (_Process.SCRATCH_READER, _Process.SCRATCH_WRITER)
+        has_setups = launch.descriptor.environments[stage_index].setups
+        return _Process.SHARED_RELAY if is_relayed and not has_setups else process
 
 
 def _find_process(stage: Stage, payloads: dict[bytes, bytes | None]) -> _Process | None:
