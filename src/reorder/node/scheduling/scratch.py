@@ -80,9 +80,12 @@ class ScratchBudget:
         # reserve_memory returns free pages to the system.
         free_bytes = self._arena_bytes - self._store.get_metrics()["memory_used_bytes"]
         stage = task.stage
-        if any(reads_scratch(operand.expression) for operand in stage.operands):  # It receives no tiles.
+        if stage.writes_scratch or any(reads_scratch(operand.expression) for operand in stage.operands):
+            # Its launch receives few tiles, and a writer frees them.
             return excess_bytes <= free_bytes - stage.get_allocated_bytes() / stage.loop.placement.block_count
-        return excess_bytes <= free_bytes / 2
+        # The processes do not grow, so arriving blocks get half of what those leave.
+        process_bytes = max(0, self._compute_process_bytes() - self._share_bytes)
+        return excess_bytes <= (free_bytes + min(process_bytes, free_bytes)) / 2
 
     def is_waiting(self) -> bool:
         """Return whether the writes that reserve_memory asked for are still in progress."""
@@ -137,7 +140,10 @@ class ScratchBudget:
 
     def _compute_excess_bytes(self, task: Task, running: Collection[Task]) -> int:
         sizes = [item.scratch_bytes or _record_scratch_bytes(item) for item in (task, *running)]
-        return sum(sizes) + self._writer_count * PROCESS_BYTES + self.clients.nbytes - self._share_bytes
+        return sum(sizes) + self._compute_process_bytes() - self._share_bytes
+
+    def _compute_process_bytes(self) -> int:
+        return self._writer_count * PROCESS_BYTES + self.clients.nbytes
 
 
 def _record_scratch_bytes(task: Task) -> int:
