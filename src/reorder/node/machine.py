@@ -14,6 +14,7 @@ from reorder.node.kept_blocks import KeptBlocks
 from reorder.node.scheduling.actions import (
     Action,
     ExecutorExited,
+    EndUnconfinedExecutor,
     KillTask,
     PeerMessage,
     ReportSquash,
@@ -70,6 +71,8 @@ class Executors(Protocol):
     def request_keys(self, slot: int) -> None: ...
 
     def kill_task(self, slot: int) -> None: ...
+
+    def end_unconfined_executor(self, slot: int) -> None: ...
 
     def report_squash(self, sequence: int) -> None: ...
 
@@ -330,6 +333,8 @@ class NodeMachine:
                     self._executors.request_keys(action.slot)
                 case KillTask():
                     self._executors.kill_task(action.slot)
+                case EndUnconfinedExecutor():
+                    self._executors.end_unconfined_executor(action.slot)
                 case ReportSquash():
                     self._executors.report_squash(action.sequence)
                 case _:

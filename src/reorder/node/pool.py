@@ -313,6 +313,11 @@ class ExecutorPool:
         self._busy[slot].is_killed = True
         self._kill_executor(self._busy[slot])
 
+    def end_unconfined_executor(self, slot: int) -> None:
+        if (executor := self._executors.get((slot, True))) is not None and executor.request is None:
+            executor.is_outdated = True
+            self._kill_executor(executor)
+
     def _kill_executor(self, executor: _Executor) -> None:
         """If it runs a task, kill the processes that tasks have started too."""
         self._loop.remove_reader(executor.connection.fileno())

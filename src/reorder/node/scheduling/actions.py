@@ -64,10 +64,16 @@ class KillTask(NamedTuple):
     slot: int
 
 
+class EndUnconfinedExecutor(NamedTuple):
+    """Free the memory of that process of slot, unless it runs a task."""
+
+    slot: int
+
+
 class ReportSquash(NamedTuple):
     """Executors must drop what the tasks of this launch and of all later ones have left in them."""
 
     sequence: int
 
 
-Action = StartTask | StopTask | RequestKeys | KillTask | ReportSquash
+Action = StartTask | StopTask | RequestKeys | KillTask | EndUnconfinedExecutor | ReportSquash

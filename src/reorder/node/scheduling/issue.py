@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Collection
 from heapq import heapify, heappop, heappush
 
-from reorder.node.scheduling.actions import KillTask, Tick
+from reorder.node.scheduling.actions import Action, KillTask, Tick
 from reorder.node.scheduling.assembly import get_copied_version
 from reorder.node.scheduling.scratch import ScratchBudget
 from reorder.node.scheduling.states import (
@@ -263,7 +263,7 @@ class IssueQueue:
             task.set_state(WAITING)
         return task
 
-    def handle_tick(self, tick: Tick) -> list[KillTask]:
+    def handle_tick(self, tick: Tick) -> list[Action]:
         """Kill executors that run squashed work, or that keep an earlier tile from a core.
 
         A stalled task takes the priority of its current tile, and keeps it if preempted. Priorities only
@@ -302,7 +302,7 @@ class IssueQueue:
         for slot in victims:
             self.running[slot].attempt.is_killed = True
             self.running[slot].attempt.exit_deadline = tick.now + EXIT_TIMEOUT_SECONDS
-        return [KillTask(slot) for slot in victims]
+        return [*map(KillTask, victims), *self._budget.clients.end_idle_executors(self.running, tick.now)]
 
     def get_stale_effect_tasks(self) -> list[Task]:
         return [

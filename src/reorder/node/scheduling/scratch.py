@@ -72,8 +72,12 @@ class ScratchBudget:
         """The most writers of scratch that have run at once. Their processes have no share of their own."""
 
     def can_start(self, task: Task, running: Collection[Task]) -> bool:
-        if not running:
+        if not running or self._has_memory(task, running):
             return True
+        self.clients.record_shortage(task)
+        return False
+
+    def _has_memory(self, task: Task, running: Collection[Task]) -> bool:
         excess_bytes = self._compute_excess_bytes(task, running)
         if excess_bytes <= 0 or excess_bytes <= self._store.get_unbacked_bytes() / 2:
             return True

@@ -1,6 +1,6 @@
 """Limits and counts the processes that load the client library of an object store, and then keep it."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from enum import Enum, auto
 
 from reorder.node.config import (
@@ -9,6 +9,7 @@ from reorder.node.config import (
     compute_relay_count,
     compute_share_bytes,
 )
+from reorder.node.scheduling.actions import EndUnconfinedExecutor
 from reorder.node.scheduling.task import Task
 from reorder.primitives.expressions import Source, iterate_leaves
 from reorder.primitives.payload import Payload
@@ -17,6 +18,8 @@ from reorder.primitives.stage import Stage
 CLIENT_LIBRARIES = (b"s3fs", b"gcsfs", b"adlfs")
 """The pickle of a source or a sink names the library that loading it imports."""
 MAX_KNOWN_STAGES = 1024
+IDLE_CLIENT_SECONDS = 2.0
+"""After this long, an unconfined executor may end. A new one takes about a second to import the library."""
 
 
 class _Process(Enum):
@@ -37,6 +40,10 @@ class StoreClients:
         self._max_slot_count = max(1, compute_share_bytes(arena_bytes) // CLIENT_PROCESS_BYTES)
         self._relay_count = compute_relay_count(arena_bytes)
         self._slots: dict[_Process, set[int]] = {process: set() for process in _Process}
+        self._use_times: dict[int, float] = {}
+        """By slot with an UNCONFINED_EXECUTOR: the first tick after its last task has started or run."""
+        self._is_relayed_task_delayed = False
+        """Since the last tick, a task that needs no such executor has lacked memory."""
         self._processes: dict[int, _Process | None] = {}
         """By hash of an encoded stage, so that its expressions are traversed once and are not retained."""
 
@@ -58,9 +65,32 @@ class StoreClients:
     def record_slot(self, task: Task, slot: int) -> None:
         if (process := self._get_process(task)) is _Process.SHARED_RELAY:
             slot %= self._relay_count
+        elif process is _Process.UNCONFINED_EXECUTOR:
+            self._use_times.pop(slot, None)
         if process is not None and slot not in self._slots[process]:
             self._slots[process].add(slot)
             self.nbytes += RELAY_PROCESS_BYTES if process is _Process.SHARED_RELAY else CLIENT_PROCESS_BYTES
+
+    def record_shortage(self, task: Task) -> None:
+        if self._slots[_Process.UNCONFINED_EXECUTOR]:
+            self._is_relayed_task_delayed |= self._get_process(task) not in (
+                None,
+                _Process.UNCONFINED_EXECUTOR,
+            )
+
+    def end_idle_executors(self, running: Mapping[int, Task], now: float) -> list[EndUnconfinedExecutor]:
+        """Give the memory of the executors that have read an archive to the tasks that use scratch."""
+        slots, actions = self._slots[_Process.UNCONFINED_EXECUTOR], []
+        for slot in list(slots):
+            if slot in running and self._get_process(running[slot]) is not _Process.SHARED_RELAY:
+                self._use_times[slot] = now
+            idle_seconds = now - self._use_times.setdefault(slot, now)
+            if self._is_relayed_task_delayed and idle_seconds >= IDLE_CLIENT_SECONDS:
+                slots.remove(slot)
+                self.nbytes -= CLIENT_PROCESS_BYTES
+                actions.append(EndUnconfinedExecutor(slot))
+        self._is_relayed_task_delayed = False
+        return actions
 
     def _get_process(self, task: Task) -> _Process | None:
         launch, stage_index = task.launch, task.key[1]
