@@ -28,6 +28,8 @@ MAX_EXCHANGE_FAN_IN = 128
 """The blocks, and therefore the nodes, from which one writer of an exchange receives a part."""
 SLAB_FRACTION = 0.33
 """Of the budget, for the output of one slab and again for its buffers. The next slab may overlap with it."""
+EXCHANGE_FRACTION = 0.2
+"""The same for an exchange. It holds two slabs and the parts in transit, beside the clients of two stores."""
 RESULT_READ_COUNT, TEMPORARY_READ_COUNT = 6, 2
 """The expected requests per fragment. A reader makes one and reads a table. A stencil makes four."""
 LEVEL_COST, EXCHANGE_COST = 3, 1
@@ -77,7 +79,7 @@ def plan_shuffle(
     min_range_elements = max(1, min_range_bytes // itemsize)
     level_count = _count_levels(blocks, ranges, min_range_elements)
     plans = [ShufflePlan(loop, _plan_levels(cluster, blocks, ranges, itemsize, level_count))]
-    exchange = _plan_exchange(blocks, ranges, itemsize, int(SLAB_FRACTION * budget) // itemsize)
+    exchange = _plan_exchange(blocks, ranges, itemsize, int(EXCHANGE_FRACTION * budget) // itemsize)
     # The slabs of an exchange leave no memory for the buffers of expression.
     if level_count > 1 and exchange and not SharedReads(loop, [Operand(expression, axes)]).nodes:
         plans += [

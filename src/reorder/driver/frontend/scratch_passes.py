@@ -42,6 +42,7 @@ from reorder.primitives.shared_reads import (
     needs_confinement,
 )
 from reorder.primitives.shuffle_levels import (
+    EXCHANGE_FRACTION,
     RESULT_READ_COUNT,
     SLAB_FRACTION,
     TEMPORARY_READ_COUNT,
@@ -217,7 +218,7 @@ class ScratchPlanner(PassPlanner):
         version = stage.outputs[0].version
         array, source = self._create_array(layout, version.dtype_code, is_result)
         markers, barriers, shard_count = list[Version](), [self._barrier], version.placement.shard_count
-        for slab in iterate_slabs(exchange.cells, int(SLAB_FRACTION * budget) // version.dtype.itemsize):
+        for slab in iterate_slabs(exchange.cells, int(EXCHANGE_FRACTION * budget) // version.dtype.itemsize):
             region = get_box_region(exchange.cells, slab)
             box = get_box_region(stage.loop.blocks, _find_cell_box(version.blocks, region))
             first_shard = int(len(markers) * GOLDEN_FRACTION * shard_count) % shard_count
