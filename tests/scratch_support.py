@@ -57,7 +57,7 @@ def connect_with_exchange(cluster, directory, **settings):
         return export_exchange(planner, stage, exchange, *arguments)
 
     with (
-        patch.object(shuffle_levels, "MIN_FAN_OUT", 4),
+        patch.multiple(shuffle_levels, MIN_FAN_OUT=4, EXCHANGE_FRACTION=1 / 3),
         patch.object(ScratchPlanner, "_export_exchange", record_exchange),
         connect_with_scratch(cluster, directory, 1, **settings) as client,
     ):

@@ -66,6 +66,7 @@ def test_object_of_the_last_release_is_read(tmp_path):
 @pytest.mark.parametrize("seed", range(16))
 def test_any_region_and_rows_are_read(tmp_path, monkeypatch, seed):
     monkeypatch.setattr(scratch_pages, "ZSTD_BLOCK_BYTES", 1 << (7 + seed % 5))
+    monkeypatch.setattr(scratch_pages, "_load_encoder", scratch_pages._load_encoder.__wrapped__)
     monkeypatch.setattr(scratch_arrays, "choose_codec", lambda _: scratch_pages.SHUFFLED_ZSTD)
     generator = np.random.default_rng(seed)
     shape = [(9000,), (300, 150), (30, 140, 35), (3, 40, 33, 50)][seed % 4]

@@ -13,8 +13,8 @@ from reorder.node.context import EpochContext
 from reorder.node.kept_blocks import KeptBlocks
 from reorder.node.scheduling.actions import (
     Action,
-    ExecutorExited,
     EndUnconfinedExecutor,
+    ExecutorExited,
     KillTask,
     PeerMessage,
     ReportSquash,

@@ -42,6 +42,7 @@ class Exchange(NamedTuple):
     cells: Grid
     """Each consists of whole blocks of the source and of whole objects, and fits in a slab."""
     objects: Grid
+    slab_elements: int
 
 
 class ShufflePlan(NamedTuple):
@@ -140,7 +141,7 @@ def _plan_exchange(blocks: Grid, ranges: Grid, itemsize: int, slab_elements: int
         bounds = get_bounds(ranges[axis])
         size = _balance_group_size(len(bounds) - 1, block_elements // get_tile_elements(objects))
         objects[axis] = _select_chunk_bounds(ranges[axis], {*bounds[::size], *get_bounds(cells[axis])})
-    return Exchange(tuple(cells), tuple(objects))
+    return Exchange(tuple(cells), tuple(objects), slab_elements)
 
 
 def _balance_group_size(count: int, max_size: int) -> int:

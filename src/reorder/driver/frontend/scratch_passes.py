@@ -42,7 +42,6 @@ from reorder.primitives.shared_reads import (
     needs_confinement,
 )
 from reorder.primitives.shuffle_levels import (
-    EXCHANGE_FRACTION,
     RESULT_READ_COUNT,
     SLAB_FRACTION,
     TEMPORARY_READ_COUNT,
@@ -195,9 +194,7 @@ class ScratchPlanner(PassPlanner):
             is_last = index == len(levels)
             if exchange and index == 1:
                 layout = ScratchLayout(exchange.objects, level, expression.dtype.itemsize, is_last)
-                source, markers = self._export_exchange(
-                    stage, exchange, layout, budget, is_result and is_last
-                )
+                source, markers = self._export_exchange(stage, exchange, layout, is_result and is_last)
             else:
                 (source,), markers = self._export_stage(
                     stage, None, [level], budget, is_result and is_last, is_last
@@ -209,7 +206,7 @@ class ScratchPlanner(PassPlanner):
         return source, markers
 
     def _export_exchange(
-        self, stage: Stage, exchange: Exchange, layout: ScratchLayout, budget: int, is_result: bool
+        self, stage: Stage, exchange: Exchange, layout: ScratchLayout, is_result: bool
     ) -> tuple[Source, list[Version]]:
         """Like _export_stage, but each writer gathers its object from the blocks of a whole slab.
 
@@ -218,7 +215,7 @@ class ScratchPlanner(PassPlanner):
         version = stage.outputs[0].version
         array, source = self._create_array(layout, version.dtype_code, is_result)
         markers, barriers, shard_count = list[Version](), [self._barrier], version.placement.shard_count
-        for slab in iterate_slabs(exchange.cells, int(EXCHANGE_FRACTION * budget) // version.dtype.itemsize):
+        for slab in iterate_slabs(exchange.cells, exchange.slab_elements):
             region = get_box_region(exchange.cells, slab)
             box = get_box_region(stage.loop.blocks, _find_cell_box(version.blocks, region))
             first_shard = int(len(markers) * GOLDEN_FRACTION * shard_count) % shard_count
