@@ -11,6 +11,7 @@ import s3fs
 
 import reorder as ro
 from benchmarks.harness.processes import MemorySampler
+from reorder.driver.frontend import scratch_collector
 from reorder.driver.frontend.passes import PassPlanner
 from reorder.executor import relay_server
 from tests.capacity_support import SERIES_CHUNKS, VALUES, connect_with_capacity, open_archive
@@ -113,6 +114,12 @@ def test_death_of_a_scratch_reader_is_no_error(series, cluster):
         result = series.map_blocks(np.negative, dtype=float, side_effects=has_effects)
         np.testing.assert_array_equal(result, -VALUES)
     wait_until(lambda: not any(reader.is_running() for reader in readers))
+
+
+def test_launch_does_not_wait_for_a_slow_deletion(series, monkeypatch):
+    monkeypatch.setattr(scratch_collector, "COLLECTION_TIMEOUT", 3600)
+    with series.session.scratch.pause_deletion():
+        np.testing.assert_array_equal(series.map_blocks(np.negative, dtype=float), -VALUES)
 
 
 def test_missing_object_is_raised_at_the_line_of_a_function(series, options, url):

@@ -124,10 +124,10 @@ class ScratchCollector:
     def has_arrays(self) -> bool:
         return bool(self._names)
 
-    def wait_for_collection(self) -> None:
+    def wait_for_collection(self, is_blocking: bool = True) -> None:
         """Wait briefly until dead arrays are deleted. A larger one is deleted while the next is written."""
         self._requests.put(is_done := threading.Event())
-        is_done.wait(COLLECTION_TIMEOUT)
+        is_done.wait(COLLECTION_TIMEOUT if is_blocking else 0)
 
     def _run_loop(self) -> None:
         is_done: threading.Event | None = threading.Event()

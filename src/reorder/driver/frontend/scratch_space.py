@@ -185,7 +185,9 @@ class ScratchSpace:
         if self._collector is not None and self._collector.has_arrays:
             # The launch may need the space of arrays that the program has just dropped.
             session.waiter.wait_for_level(SyncLevel.COMMITTED)
-            self._collector.wait_for_collection()
+            # A bucket is rarely full, and some services take longer to delete an array than to write one.
+            has_failed = bool(session.faults) and session.faults[-1].error_type == ScratchError.__name__
+            self._collector.wait_for_collection(is_blocking=has_failed or not self.is_remote)
         stages = [stage for stage in launch.stages if stage is not exported_stage]
         values = [value for _, value in launch.writes]
         result_bytes = count_bytes_per_copy(stages, values, session.channel.limits.replica_count)
