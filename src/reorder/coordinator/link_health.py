@@ -192,9 +192,10 @@ class LinkHealthMonitor:
             self._reference_rate, self._reference_deadline = reference_rate, now + REFERENCE_SECONDS
         if SLOW_FACTOR * rate >= reference_rate:
             link.record_success(PROBE_INTERVAL, now)
-            return
-        link.is_slow, link.failed_rate, link.probe_time = True, None, now + PROBE_INTERVAL
-        logger.warning(
+        else:
+            link.is_slow, link.failed_rate, link.probe_time = True, None, now + PROBE_INTERVAL
+        logger.log(
+            logging.WARNING if link.is_slow else logging.INFO,
             "The link of host %s carries %.1f MB/s, and those of other hosts at least %.0f MB/s",
             *(link.member.host, rate / 1e6, reference_rate / 1e6),
         )
