@@ -100,6 +100,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Kernels that a program uses more than once](decisions/shared-subexpressions.md)
 - [The whole-system simulator](decisions/simulator.md)
 - [The main job on a network that is slower than the processors](decisions/slow-network.md)
+- [Hosts with a slow link](decisions/slow-links.md)
 - [Small launches](decisions/small-launches.md)
 - [Spill and write-behind](decisions/spill-and-write-behind.md)
 - [What a coordinator may store of a source](decisions/stored-credentials.md)

@@ -110,6 +110,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [`reorder down` left the nodes running if the leader was paused](down-with-paused-leader.md)
 - [A drain succeeded without a handover](drain-without-handover.md)
 - [A drained node that was killed in its final save failed the cluster's close](drained-node-killed-in-its-save.md)
+- [A draining node whose links broke was never evicted](draining-node-with-broken-links.md)
 - [Dropping a durable scalar failed a commit](drop-of-durable-scalar.md)
 - [A task's `logger.info` appeared nowhere](dropped-log-records.md)
 - [Masks were dropped on several routes](dropped-masks.md)
@@ -460,6 +461,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A test failed after a simulation in the same process](simulator-changes-working-directory.md)
 - [Each slab of a launch repeated its indices](slabs-repeat-indices.md)
 - [A slow disk counted as stalled](slow-disk-counts-as-stalled.md)
+- [A host with a slow link kept its shards, or got them back after each eviction](slow-link-keeps-its-shards.md)
 - [A scan of an unstored array of nested scans takes minutes (open)](slow-nested-scans.md)
 - [The first Slurm host removed the credentials of a running cluster](slurm-connection-file-removed.md)
 - [One Slurm host ended or blocked the whole cluster](slurm-host-failures.md)
