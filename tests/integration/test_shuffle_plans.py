@@ -158,3 +158,24 @@ def test_every_wave_of_a_shuffle_uses_the_same_few_peers(executor_count, source_
     assert list(own_blocks) == list(range(period // 2, middle.block_count, period))
     assert len(set().union(*(find_peers(source, source_blocks, item) for item in regions))) == row_length
     assert len(find_peers(middle, middle_blocks, get_cell_region(blocks, 0))) == period // row_length
+
+
+@pytest.mark.parametrize("chunks", [(-1, 2, 2), (12, 2, 4)])
+def test_scattered_points_reach_their_blocks_through_few_peers(monkeypatch, shared_cluster, chunks):
+    rows, columns = np.random.default_rng(0).integers(VALUES.shape[1:], size=(200, 2)).T
+    launches, exit_launch = [], Session.exit_launch
+
+    def record_launch(session, launch, *error):
+        launches.append(launch)
+        exit_launch(session, launch, *error)
+
+    with connect_with_capacity(shared_cluster, 100, max_block_elements=1 << 11) as client:
+        cluster = client.session.cluster_shape._replace(node_count=16)
+        array = ro.map_blocks(np.copy, ro.asarray(VALUES, chunks=chunks), dtype=float)
+        monkeypatch.setattr(Session, "cluster_shape", cluster)
+        monkeypatch.setattr(Session, "exit_launch", record_launch)
+        monkeypatch.setattr("reorder.array.indexing.gather.MAX_PEER_COUNT", 4)
+        selection = array[:, rows, columns]
+        packed, merged, _ = [stage.outputs[0].version for stage in launches[0].stages]
+        assert merged.block_counts[1] == 4 and merged.shape == packed.shape
+        np.testing.assert_array_equal(selection, VALUES[:, rows, columns])

@@ -58,7 +58,7 @@ def can_store_tiles(launch: Launch, expression: Expression, tiles: Grid) -> bool
 def store_file_chunks(launch: Launch, expression: Expression, tiles: Grid) -> Stored:
     """Return the file-backed expression stored in blocks of whole chunks, for a shuffle."""
     loop = plan_buffer_loop(launch.session.cluster_shape, expression, tiles, launch.origin.launch_index)
-    return _store_blocks(launch, expression, loop)
+    return store_blocks(launch, expression, loop)
 
 
 def store_tiles(launch: Launch, expression: Expression, tiles: Grid) -> Stored:
@@ -94,25 +94,25 @@ def _shuffle_in_waves(launch: Launch, expression: Expression, tiles: Grid) -> St
         return None
     for step in (read_loop, plan_tile_loop(plan.middle_blocks, cluster.shard_count)):
         placement = Placement(step.placement.block_count, cluster.shard_count, 0, period=plan.period)
-        expression = _store_blocks(launch, expression, Loop(step.tiles, step.blocks, placement))
-    return _store_blocks(launch, expression, loop)
+        expression = store_blocks(launch, expression, Loop(step.tiles, step.blocks, placement))
+    return store_blocks(launch, expression, loop)
 
 
 def _store_shuffle_input(launch: Launch, expression: Expression, tiles: Grid) -> Expression:
     """Like store_file_chunks, but in strips of columns if the input and the result are going to spill."""
     loop = plan_buffer_loop(launch.session.cluster_shape, expression, tiles, launch.origin.launch_index)
     if not get_policy(launch).would_spill(2 * get_nbytes(expression)):
-        return _store_blocks(launch, expression, loop)
+        return store_blocks(launch, expression, loop)
     source_blocks = get_output_blocks(loop, make_identity_axes(len(tiles)), expression.shape)
     blocks = plan_blocks(launch, expression, tiles)[1]
     reader_blocks = _find_middle_blocks(launch, expression, source_blocks, blocks) or blocks
     widths = plan_strip_widths(loop, source_blocks, reader_blocks, expression.dtype.itemsize)
     return (
-        store_strips(launch, expression, loop, widths) if widths else _store_blocks(launch, expression, loop)
+        store_strips(launch, expression, loop, widths) if widths else store_blocks(launch, expression, loop)
     )
 
 
-def _store_blocks(launch: Launch, expression: Expression, loop: Loop) -> Stored:
+def store_blocks(launch: Launch, expression: Expression, loop: Loop) -> Stored:
     axes = make_identity_axes(len(loop.tiles))
     output = OutputSpec(expression.shape, expression.dtype, axes)
     return launch.add_stage(loop, None, [Operand(expression, axes)], [output])[0]
@@ -175,5 +175,5 @@ def redistribute(launch: Launch, expression: Expression, tiles: Grid) -> Stored:
     middle = _find_middle_blocks(launch, expression, layout.blocks, blocks) if layout else None
     # The planner of passes sizes a launch that reads a file, and has stages already.
     if middle and (launch.stages or get_policy(launch).can_store_with_temporary(get_nbytes(expression))):
-        expression = _store_blocks(launch, expression, plan_tile_loop(middle, loop.placement.shard_count))
-    return _store_blocks(launch, expression, loop)
+        expression = store_blocks(launch, expression, plan_tile_loop(middle, loop.placement.shard_count))
+    return store_blocks(launch, expression, loop)

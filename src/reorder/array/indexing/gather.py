@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
-from math import prod
+from math import isqrt, prod
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -27,7 +27,7 @@ from reorder.array.core.lowering import (
 )
 from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.point_reads import find_distinct_columns, pack_points, store_sparse_points
-from reorder.array.core.redistribution import get_policy
+from reorder.array.core.redistribution import MAX_PEER_COUNT, get_policy, store_blocks
 from reorder.array.core.views import (
     Shape,
     broadcast_shapes,
@@ -54,7 +54,14 @@ from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.regions import Key, find_cell_indices
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
 from reorder.primitives.tiling import count_tiles, fit_tiles, get_tile_elements, merge_runs
-from reorder.protocol.grid import Grid, encode_chunks, get_bounds, get_chunk_counts, get_grid_shape
+from reorder.protocol.grid import (
+    Grid,
+    encode_chunks,
+    get_bounds,
+    get_chunk_counts,
+    get_grid_shape,
+    make_regular_chunks,
+)
 from reorder.protocol.grid_caches import cache_by_grid
 
 MAX_SMALL_ELEMENTS = 1 << 18
@@ -349,9 +356,9 @@ def _select_points(
     cell_indices = find_cell_indices(cells, points)
 
     point_tiles = fit_tiles([point_count], get_tile_elements(array.tiles[axis] for axis in axes))
-    receivers = launch.plan_loop(replace_axes(array.tiles, point_tiles[0]), ())
+    receiver_loop = launch.plan_loop(replace_axes(array.tiles, point_tiles[0]), ())
     receiver_bounds = get_bounds(
-        get_output_blocks(receivers, make_identity_axes(len(shape)), shape)[point_axis]
+        get_output_blocks(receiver_loop, make_identity_axes(len(shape)), shape)[point_axis]
     )
     keys = np.vstack(
         [cell_indices, np.searchsorted(receiver_bounds, np.arange(point_count), "right"), points]
@@ -374,6 +381,16 @@ def _select_points(
         maps = tuple(AxisMap(axis, counts if axis == point_axis else None) for axis in range(len(shape)))
         output = OutputSpec(packed.shape, packed.dtype, maps)
         (stored,) = launch.add_stage(loop, None, [Operand(packed, maps)], [output])
+    cluster, receivers = launch.session.cluster_shape, keys[1, distinct]
+    group_count = max(isqrt(cluster.node_count), -(-prod(packed.shape) // cluster.max_block_elements))
+    if group_count <= MAX_PEER_COUNT < min(cluster.node_count, np.bincount(receivers).max(initial=0)):
+        # The points of neighboring nodes are merged first, or each receiver would connect to most nodes.
+        group_length = -(-len(distinct) // group_count)
+        order = np.lexsort((receivers, np.arange(len(distinct)) // group_length))
+        tiles = replace_axes(grid, make_regular_chunks(len(distinct), group_length))
+        merged = take_expression(stored, point_axis, order)
+        stored = store_blocks(launch, merged, plan_tile_loop(tiles, cluster.shard_count))
+        inverse = np.argsort(order)[inverse]
     return take_expression(stored, point_axis, inverse)
 
 
