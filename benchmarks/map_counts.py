@@ -23,7 +23,8 @@ from benchmarks.harness import cluster
 from benchmarks.harness.processes import get_process_tree, measure_memory
 from benchmarks.harness.report import output_option, print_line, write_report
 
-MAP_SHAPE = (8, 16)
+MAP_SHAPE = (16, 16)
+"""A climatology of smaller maps is expanded and stored, which that of a real archive is not."""
 DISTINCT_MAP_COUNT = 1009
 """The other chunks are hard links."""
 ARCHIVE_LENGTH = 10**8

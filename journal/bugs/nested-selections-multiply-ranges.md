@@ -13,3 +13,5 @@
 **Cost.** None measured.
 
 **Test.** `test_selections_of_an_anomaly_read_few_ranges`, `test_selection_without_leap_days_reads_one_range_per_gap`.
+
+**The same kind.** A loop of `drop_isel` nested one selection per call, until the archive was refused. Selections along one axis are now composed (`test_repeated_selections_by_indices_do_not_nest`).

@@ -6,7 +6,7 @@
 
 **Cause.** A node admitted up to 64 tasks per executor in one turn of its event loop, and the inputs of one task can take any time to find.
 
-**Fix.** Admission pauses after 50 ms. If a tick is 50 ms late while code of `reorder.primitives` runs, a signal handler sends the heartbeat.
+**Fix.** Admission pauses after 50 ms. If a tick is 50 ms late while the node plans tasks or requests their inputs, a signal handler sends the heartbeat.
 
 **Failed attempts.** See [the decision](../decisions/planning-cost.md#heartbeats).
 

@@ -35,6 +35,6 @@ Facts about an expression, such as its node types and its read grid, are kept in
 | Bound the regions of a task by their boxes | Not built. A task would wait for blocks that it does not read, which may have been released |
 | Plan on a thread | Not built. It costs a handoff per task, and makes the simulator nondeterministic |
 | A signal of wall time | Built, and replaced before its use: it would also interrupt each long system call every 50 ms |
-| A signal of user time, whose handler acts only below `reorder.primitives` (chosen) | A step of 7 s evicts no node. Without the handler it does |
+| A signal of user time, whose handler acts only in planning, scheduling and transfers (chosen) | A step of 7 s evicts no node. Without the handler it does |
 
 One call into compiled code, such as decoding a descriptor without payloads, cannot be interrupted. `MAX_LAUNCH_TERMS` bounds that.

@@ -13,7 +13,7 @@ from reorder.driver.core.dispatch import Dispatcher
 from reorder.primitives import input_keys
 from reorder.primitives.execution import PartReader
 from reorder.primitives.expressions import Graph, collect_source_reads, get_versions, iterate_nodes
-from reorder.primitives.stage import encode_with_digests
+from reorder.primitives.stage import encode_with_digests, group_reads
 from reorder.protocol.grid import make_full_region
 from tests.capacity_support import connect_with_capacity
 from tests.known_issues.test_repeated_work import count_calls
@@ -203,3 +203,57 @@ def test_distinct_stored_repairs_share_few_versions(shared_cluster, tmp_path):
             maps[key], expected[key] = (climatology + index).T, (values + index).T
         assert len(set(get_versions(maps.get_expression()))) < 200
         np.testing.assert_array_equal(maps[:900].compute(), expected)
+
+
+@pytest.mark.parametrize(("chunks", "axis"), [((1, 4), 0), ((3, 2), 0), ((8, 4), 0), ((2, 1), 1)])
+def test_block_of_a_scan_reads_few_totals(shared_cluster, stages, chunks, axis):
+    values = np.random.default_rng(0).integers(100, size=(1200, 4))
+    values = values.T.copy() if axis else values
+    with connect_to_empty_cluster(
+        shared_cluster, runahead=False, min_block_elements=1, max_block_elements=32
+    ):
+        array = ro.asarray(values, chunks=chunks).persist()
+        stages.clear()
+        np.testing.assert_array_equal(array.cumsum(axis).compute(), values.cumsum(axis))
+    assert stages[0].loop.placement.block_count > 100
+    for stage in stages:
+        assert len(group_reads(stage.get_block_reads(stage.loop.placement.block_count - 1))) <= 33
+
+
+def test_overflow_of_a_scan_over_many_blocks_is_raised(shared_cluster):
+    values = np.zeros((1200, 4))
+    values[[100, 1003], 1] = 1e308
+    with connect_to_empty_cluster(
+        shared_cluster, runahead=False, min_block_elements=1, max_block_elements=32
+    ):
+        array = ro.asarray(values, chunks=(1, 4)).persist()
+        with np.errstate(over="raise"), pytest.raises(FloatingPointError):
+            array.cumsum(0)
+
+
+def test_repeated_selections_by_indices_do_not_nest(small_client, tmp_path):
+    stored = zarr.create_array(tmp_path, shape=(40_000, *MAP_SHAPE), chunks=(1, *MAP_SHAPE), dtype=float)
+    stored[:300] = np.arange(300)[:, None, None]
+    maps, expected = xr.DataArray(ro.from_zarr(tmp_path)), np.arange(300)
+    for index in range(100):
+        maps, expected = maps.drop_isel(dim_0=index), np.delete(expected, index)
+    assert not has_graph(maps.data) and len(list(iterate_nodes(maps.data.get_expression()))) <= 4
+    np.testing.assert_array_equal(maps[:200, 0, 0].values, expected)
+
+
+@pytest.mark.parametrize("run_length", [1, 24])
+@pytest.mark.parametrize("method", ["mean", "std", "max", "count"])
+def test_group_reduction_of_many_stored_blocks_reads_few_per_task(shared_cluster, stages, method, run_length):
+    """With runs, the blocks first reduce their own parts."""
+    values = np.random.default_rng(0).random((2400, 4))
+    values[values < 0.1] = np.nan
+    labels = np.where(np.arange(2400) % 97, np.arange(2400) // run_length % 5, np.nan)
+    expected = xr.DataArray(values, {"label": ("time", labels)}, ("time", "x"))
+    with connect_to_empty_cluster(
+        shared_cluster, runahead=False, min_block_elements=1, max_block_elements=32
+    ):
+        actual = expected.copy(data=ro.asarray(values, chunks=(1, 4)).persist())
+        stages.clear()
+        actual, expected = (getattr(item.groupby("label"), method)().values for item in (actual, expected))
+    np.testing.assert_allclose(actual, expected)
+    assert max(len(group_reads(stage.get_block_reads(0))) for stage in stages) <= 100

@@ -12,14 +12,24 @@ from types import FrameType
 CHECK_CPU_SECONDS = 0.02
 """Of user time, so that the signal does not keep interrupting a long system call."""
 
-PLANNING_PACKAGE = "reorder.primitives."
-"""It never calls the transport or the link, so those are in a consistent state while it runs."""
+PLANNING_MODULES = ("reorder.primitives.", "reorder.node.scheduling.", "reorder.node.transfer.")
+"""Their work follows the size of an expression, or the number of blocks that it reads."""
+SENDING_MODULES = ("reorder.transport.", "reorder.protocol.link")
+"""Their state can be inconsistent, except while they call one of PLANNING_MODULES."""
+
+
+def _is_planning(frame: FrameType | None) -> bool:
+    while frame is not None and not (name := frame.f_globals.get("__name__", "")).startswith(SENDING_MODULES):
+        if name.startswith(PLANNING_MODULES):
+            return True
+        frame = frame.f_back
+    return False
 
 
 class PlanningTimer:
     """Calls on_delay in a signal handler, whenever planning runs and interval has passed since restart.
 
-    A loop that is blocked anywhere else stays silent, and its node is evicted.
+    A loop that is blocked anywhere else, or in a system call, stays silent, and its node is evicted.
     """
 
     def __init__(self, interval: float, on_delay: Callable[[], None]) -> None:
@@ -38,11 +48,7 @@ class PlanningTimer:
         signal.setitimer(signal.ITIMER_VIRTUAL, 0)
 
     def _handle_signal(self, _: int, frame: FrameType | None) -> None:
-        if time.monotonic() < self._deadline:
-            return
-        while frame is not None and not frame.f_globals.get("__name__", "").startswith(PLANNING_PACKAGE):
-            frame = frame.f_back
-        if frame is not None:
+        if time.monotonic() >= self._deadline and _is_planning(frame):
             self._deadline = inf  # The signal can interrupt this handler too.
             self._on_delay()
             self.restart()

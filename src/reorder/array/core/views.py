@@ -279,6 +279,10 @@ def take_expression(
         return Strided(expression.base, shape, expression.offsets, expression.steps)
     if 0 in shape or not has_source(expression):
         return Take(expression, shape, axis, IndexPayload(indices.tobytes()), file_cells)
+    if type(expression) is Take and expression.axis == axis:
+        return take_expression(
+            expression.base, axis, np.frombuffer(expression.indices.data, np.int64)[indices]
+        )
     if (np.diff(indices.ravel()) == 1).all():  # xarray selects so when it sorts a sorted coordinate.
         return apply_view(
             expression, make_slice_view(expression.shape, axis, int(indices.min()), indices.size)

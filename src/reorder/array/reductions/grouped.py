@@ -42,6 +42,10 @@ from reorder.protocol.grid import Chunks, Grid, encode_chunks, get_bounds, group
 
 Indices = NDArray[np.int64]
 
+MAX_FLAT_BLOCKS = 256
+"""Groups that span more stored blocks along their axis are reduced by a tree. Each task would read all."""
+TREE_FAN_IN = 16
+
 MAX_READS_PER_CHUNK = 8
 """How often a chunk of a file may be decoded in order to avoid storing large partial states."""
 
@@ -143,9 +147,48 @@ def _add_stored_stages(
         if 2 * len(state_codes) * sum(item.itemsize for item in dtypes) < len(codes) * values.dtype.itemsize:
             function = partial(kernels.reduce_batch, reducer, True, False)
             states = _add_group_stage(launch, function, axis, part_codes, [values], dtypes, bounds)
+            if _has_distant_parts(codes, bounds):
+                return _add_tree_stages(launch, states, axis, state_codes, reducer, dtypes, dtype, False)
             return _merge_states(launch, states, axis, state_codes, reducer, dtype)
+        if not has_source(values.expression) and _has_distant_parts(codes, bounds):
+            return _add_tree_stages(launch, [values], axis, codes, reducer, dtypes, dtype, True)
     function = partial(kernels.reduce_batch, reducer, True, True)
     return _add_group_stage(launch, function, axis, codes, [values], [dtype])[0]
+
+
+def _has_distant_parts(codes: Indices, bounds: Indices) -> bool:
+    """Return whether a task with whole groups would read over MAX_FLAT_BLOCKS of the blocks at bounds."""
+    return bool(np.diff(bounds.searchsorted(_find_bounds(codes, bounds)[0])).max() > MAX_FLAT_BLOCKS)
+
+
+def _add_tree_stages(
+    launch: Launch,
+    inputs: Sequence[Tiled],
+    axis: int,
+    codes: Indices,
+    reducer: Reducer,
+    state_dtypes: Sequence[np.dtype[Any]],
+    dtype: np.dtype[Any],
+    is_first: bool,
+) -> Tiled:
+    """Reduce values or states in levels. Each tile has at most TREE_FAN_IN elements, all of one group."""
+    order = np.argsort(codes, kind="stable")[np.count_nonzero(codes < 0) :]
+    codes = codes[order]
+    starts = np.flatnonzero((np.arange(len(codes)) - codes.searchsorted(codes)) % TREE_FAN_IN == 0)
+    sizes, is_last = np.diff(starts, append=len(codes)), len(starts) == int(codes[-1]) + 1
+    chunks = encode_chunks(sizes.tolist())
+    inputs = [
+        Tiled(take_expression(expression, axis, order), _replace_axis(tiles, axis, chunks))
+        for expression, tiles in inputs
+    ]
+    function = partial(kernels.reduce_batch, reducer, is_first, is_last)
+    part_codes = np.repeat(np.arange(len(starts)), sizes)
+    results = _add_group_stage(
+        launch, function, axis, part_codes, inputs, [dtype] if is_last else state_dtypes
+    )
+    if is_last:
+        return results[0]
+    return _add_tree_stages(launch, results, axis, codes[starts], reducer, state_dtypes, dtype, False)
 
 
 def _merge_states(

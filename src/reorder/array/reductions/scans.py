@@ -9,6 +9,7 @@ from math import prod
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.lib.array_utils import normalize_axis_index
 from numpy.typing import NDArray
 
@@ -23,11 +24,14 @@ from reorder.array.elementwise.functions import store_output
 from reorder.array.reductions.functions import resolve_accumulator
 from reorder.array.reductions.lazy_scans import defer_scan
 from reorder.array.reductions.reducers import find_valid, zero_invalid
-from reorder.driver.launch import OutputSpec
+from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.execution import TaskContext
+from reorder.primitives.expressions import Expression, Stored
+from reorder.primitives.payload import Payload
 from reorder.primitives.planning import make_per_block_chunks
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
-from reorder.protocol.grid import get_bounds, get_chunk_counts
+from reorder.primitives.tiling import get_tile_elements
+from reorder.protocol.grid import Grid, get_bounds, get_chunk_counts, make_regular_chunks
 
 MIN_VECTOR_ELEMENTS = 256
 """From this row length, one ufunc call per row is faster than accumulate, which is not vectorized."""
@@ -36,6 +40,8 @@ _ASSOCIATIVE_UFUNCS = frozenset(
     getattr(np, name)
     for name in ("add", "multiply", "maximum", "minimum", "fmax", "fmin", "logical_and", "logical_or")
 )
+MAX_UNSCANNED_TOTALS = 32
+"""Up to this many blocks along an axis, each reads the totals of all. More totals are scanned first."""
 
 
 def _accumulate_block(
@@ -83,10 +89,18 @@ def _continue_accumulation(
 
 
 def _apply_carry(
-    ufunc: np.ufunc, axis: int, context: TaskContext, block: NDArray[Any], totals: NDArray[Any]
+    ufunc: np.ufunc,
+    axis: int,
+    is_scanned: bool,
+    context: TaskContext,
+    block: NDArray[Any],
+    totals: NDArray[Any],
 ) -> None:
     index = bisect_right(get_bounds(context.stage.loop.blocks[axis]), context.tile_index[axis]) - 1
-    if index:
+    if index and is_scanned:
+        carry = totals.take([index - 1 - context.get_operand_region(1)[axis][0]], axis)
+        ufunc(carry, block, out=context.outputs[0])
+    elif index:
         carry = ufunc.accumulate(totals.take(range(index), axis), axis, totals.dtype.type).take([-1], axis)
         ufunc(carry, block, out=context.outputs[0])
     else:
@@ -134,23 +148,43 @@ def _scan_axis(ufunc: np.ufunc, array: Array, axis: int, requested_dtype: Any, s
             whole=[axis],
             takes_context=True,
         )[0]
-    axes = make_identity_axes(array.ndim)
-    result_spec = OutputSpec(array.shape, dtype, axes)
     with array.session.begin_launch(operation, fallible=fallible) as launch:
-        operands = [Operand(array.get_expression(), axes)]
-        loop = launch.plan_loop(array.tiles, operands)
-        total_spec = OutputSpec(
-            (*array.shape[:axis], get_chunk_counts(loop.blocks)[axis], *array.shape[axis + 1 :]),
-            dtype,
-            (*axes[:axis], AxisMap(axis, make_per_block_chunks(loop, axis)), *axes[axis + 1 :]),
-        )
-        local, totals = launch.add_stage(
-            loop, kernel, operands, [result_spec, total_spec], takes_context=True
-        )
-        operands = [Operand(local, axes), Operand(totals, (*axes[:axis], None, *axes[axis + 1 :]))]
-        kernel = pack_kernel(_apply_carry, ufunc, axis)
-        (result,) = launch.add_stage(loop, kernel, operands, [result_spec], takes_context=True)
+        result = _add_scan_stages(launch, ufunc, kernel, array.get_expression(), array.tiles, axis, dtype)
         return create_array(launch, result, array.tiles)
+
+
+def _add_scan_stages(
+    launch: Launch,
+    ufunc: np.ufunc,
+    kernel: Payload,
+    values: Expression,
+    tiles: Grid,
+    axis: int,
+    dtype: np.dtype[Any],
+) -> Stored:
+    """Scan each block, and then apply the total of the blocks before it."""
+    axes = make_identity_axes(len(tiles))
+    result_spec, operands = OutputSpec(values.shape, dtype, axes), [Operand(values, axes)]
+    loop = launch.plan_loop(tiles, operands)
+    block_count, block_map = (
+        get_chunk_counts(loop.blocks)[axis],
+        AxisMap(axis, make_per_block_chunks(loop, axis)),
+    )
+    total_shape = (*values.shape[:axis], block_count, *values.shape[axis + 1 :])
+    total_spec = OutputSpec(total_shape, dtype, (*axes[:axis], block_map, *axes[axis + 1 :]))
+    local, totals = launch.add_stage(loop, kernel, operands, [result_spec, total_spec], takes_context=True)
+    total_map = None
+    if is_scanned := block_count > MAX_UNSCANNED_TOTALS:
+        grid = totals.version.blocks
+        row_count = launch.session.cluster_shape.max_block_elements // get_tile_elements(grid)
+        groups = make_regular_chunks(block_count, min(max(2, row_count), MAX_UNSCANNED_TOTALS))
+        total_kernel = pack_kernel(_accumulate_block, ufunc, axis, False)
+        total_tiles = (*grid[:axis], groups, *grid[axis + 1 :])
+        totals = _add_scan_stages(launch, ufunc, total_kernel, totals, total_tiles, axis, dtype)
+        total_map = replace(block_map, before=2)  # The later tiles of a block start after its own total.
+    operands = [Operand(local, axes), Operand(totals, (*axes[:axis], total_map, *axes[axis + 1 :]))]
+    kernel = pack_kernel(_apply_carry, ufunc, axis, is_scanned)
+    return launch.add_stage(loop, kernel, operands, [result_spec], takes_context=True)[0]
 
 
 def _scan_array(
