@@ -314,8 +314,14 @@ def test_jobs_are_replaced_while_the_program_holds_the_gil(
         client.publish("x", make_array())
     ctypes.PyDLL(None).sleep(walltime + 1)
     wait_until(lambda: "RUNNING" not in scheduler.get_states()[:job_count])
-    assert scheduler.get_states()[:job_count] == ["COMPLETED"] * job_count
-    check_run_times(scheduler.get_run_times()[:job_count], walltime, get_max_startup_time(cluster))
+    states, run_times = scheduler.get_states()[:job_count], scheduler.get_run_times()[:job_count]
+    # Under a job limit, the controller cancels a job in the last twelfth of its wall time if the
+    # replacements are still starting.
+    is_limited = max_running_count == job_count
+    assert states.count("COMPLETED") >= job_count - is_limited
+    for state, run_time in zip(states, run_times, strict=True):
+        assert state == "COMPLETED" or (state == "CANCELLED" and run_time > 0.9 * walltime)
+    check_run_times(run_times, walltime, get_max_startup_time(cluster))
     with ro.connect(cluster) as client:
         check_array(client.get_published("x"))
 
