@@ -34,7 +34,7 @@ from reorder.files.zarr_opening import (
     prefetch_listing,
 )
 from reorder.files.zarr_options import choose_storage_options
-from reorder.files.zarr_transaction import begin_transaction, check_writable
+from reorder.files.zarr_transaction import begin_transaction, check_writable, repeat_interrupted_write
 from reorder.primitives.expressions import Source
 from reorder.protocol.grid import decode_chunks
 from reorder.protocol.version import encode_dtype
@@ -101,6 +101,7 @@ def _open_array(location: Location, node_path: str) -> zarr.Array[Any]:
     return zarr.Array(node)
 
 
+@repeat_interrupted_write
 def to_zarr(
     array: Any, path: StoreLike, overwrite: bool = False, *, storage_options: Mapping[str, Any] | None = None
 ) -> None:

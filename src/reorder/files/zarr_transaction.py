@@ -8,9 +8,9 @@ import tempfile
 import threading
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import ExitStack, suppress
-from functools import partial
+from functools import partial, wraps
 from math import prod
-from typing import Any, NamedTuple, Protocol
+from typing import Any, NamedTuple, ParamSpec, Protocol, TypeVar
 
 import zarr
 from zarr.abc.store import Store
@@ -25,7 +25,12 @@ from reorder.files.object_store.clients import IcechunkClient, make_client
 from reorder.files.object_store.credentials import pack_source
 from reorder.files.object_store.event_loop import run_all, wait_for, wait_for_all, wait_for_both
 from reorder.files.object_store.icechunk_staging import IcechunkStagingArea
-from reorder.files.object_store.staging import ObjectStagingArea, OutrankedUploadError, begin_object_staging
+from reorder.files.object_store.staging import (
+    InterruptedCompletionError,
+    ObjectStagingArea,
+    OutrankedUploadError,
+    begin_object_staging,
+)
 from reorder.files.object_store.writers import UploadWriter
 from reorder.files.opened_arrays import forget_sources
 from reorder.files.patching import surround_patch
@@ -51,6 +56,9 @@ from reorder.protocol.grid import Region, get_region_shape
 from reorder.protocol.version import encode_dtype
 
 MAX_UPLOAD_ATTEMPTS = 4
+
+_Parameters = ParamSpec("_Parameters")
+_Result = TypeVar("_Result")
 
 _client_store_lock = threading.RLock()
 """Held for a whole write to a store that has neither locks nor versions, such as an Icechunk session."""
@@ -346,6 +354,19 @@ def begin_transaction(
             else:
                 area = ClientStagingArea(client, directory)
         yield ZarrTransaction(area, barrier)
+
+
+def repeat_interrupted_write(write: Callable[_Parameters, _Result]) -> Callable[_Parameters, _Result]:
+    """Decorate a function that makes one transaction, and does not modify its arguments."""
+
+    @wraps(write)
+    def write_with_retries(*args: _Parameters.args, **options: _Parameters.kwargs) -> _Result:
+        for _ in range(MAX_UPLOAD_ATTEMPTS - 1):
+            with suppress(InterruptedCompletionError):
+                return write(*args, **options)
+        return write(*args, **options)
+
+    return write_with_retries
 
 
 def check_writable(store: Any) -> None:

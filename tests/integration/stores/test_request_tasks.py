@@ -13,6 +13,7 @@ from reorder.files import zarr_transaction
 from reorder.files.object_store import publication, request_tasks
 from reorder.files.object_store.event_loop import wait_for
 from reorder.files.object_store.fsspec_clients import S3Client
+from reorder.files.object_store.staging import ObjectStagingArea
 from tests.integration.stores.s3_requests import (
     COMPLETION_REQUEST,
     COPY_REQUEST,
@@ -45,18 +46,23 @@ def check_rows(url, options, value):
     assert len(read_objects(url, options)) == SHAPE[0] + 1 and not list_uploads(url, options)
 
 
-@pytest.mark.parametrize("kind", WRITES)
-def test_client_publishes_no_chunk(url, options, monkeypatch, kind):
+def check_write(url, options, kind, before_write):
     target, (values, write_options) = {"store": url, "storage_options": options}, WRITES[kind]
     if kind != "create":
         write_values(target, OLD_VALUES)
-    intercept_completions(monkeypatch, (paths := []).append)
-    monkeypatch.setattr(request_tasks, "MAX_LAUNCH_KEY_COUNT", 3)
+    before_write()
     write_values(target, values, **write_options)
     if kind == "append":
         values = {name: OLD_VALUES[name] + items for name, items in values.items()}
-    assert read_values(target) == format_values(OLD_VALUES | values) and not paths
+    assert read_values(target) == format_values(OLD_VALUES | values)
     assert not any(".reorder-staging" in key for key in read_objects(url, options))
+
+
+@pytest.mark.parametrize("kind", WRITES)
+def test_client_publishes_no_chunk(url, options, monkeypatch, kind):
+    monkeypatch.setattr(request_tasks, "MAX_LAUNCH_KEY_COUNT", 3)
+    check_write(url, options, kind, partial(intercept_completions, monkeypatch, (paths := []).append))
+    assert not paths
 
 
 @pytest.mark.parametrize("is_replacement", [False, True])
@@ -108,14 +114,18 @@ def test_late_tasks_do_not_change_a_later_write(url, options, monkeypatch):
     check_rows(url, options, 3)
 
 
-def test_new_store_that_has_lost_an_upload_is_undone(url, options, monkeypatch):
+@pytest.fixture
+def lose_uploads(url, options, monkeypatch):
+    """Return a list. Each write takes one of its items, and then loses an upload before its completion."""
     run_staging_tasks, complete_upload = zarr_transaction.run_staging_tasks, S3Client.complete_upload
 
     def run_and_abort(*args):
-        results, upload = run_staging_tasks(*args), list_uploads(url, options)[0]
-        request = {"Bucket": "bucket", "Key": upload["Key"], "UploadId": upload["UploadId"]}
-        s3fs.S3FileSystem(**options).call_s3("abort_multipart_upload", **request)
-        aborted_ids.add(upload["UploadId"])
+        results = run_staging_tasks(*args)
+        if losses and losses.pop():
+            upload = list_uploads(url, options)[0]
+            request = {"Bucket": "bucket", "Key": upload["Key"], "UploadId": upload["UploadId"]}
+            s3fs.S3FileSystem(**options).call_s3("abort_multipart_upload", **request)
+            aborted_ids.add(upload["UploadId"])
         return results
 
     async def complete_unless_aborted(client, key, upload):
@@ -123,13 +133,32 @@ def test_new_store_that_has_lost_an_upload_is_undone(url, options, monkeypatch):
             raise FileNotFoundError("NoSuchUpload")
         await complete_upload(client, key, upload)
 
-    aborted_ids = set()
+    async def confirm_before_loss(area, uploads, retry_count):
+        return not retry_count or await confirm_uploads(area, uploads, retry_count)
+
+    aborted_ids, losses, confirm_uploads = set(), [], ObjectStagingArea._confirm_uploads
     monkeypatch.setattr(publication, "_RETRY_SECONDS", ())
     monkeypatch.setattr(zarr_transaction, "run_staging_tasks", run_and_abort)
     monkeypatch.setattr(S3Client, "complete_upload", complete_unless_aborted)
+    monkeypatch.setattr(ObjectStagingArea, "_confirm_uploads", confirm_before_loss)
+    return losses
+
+
+def test_write_that_loses_an_upload_in_each_attempt_is_discarded(url, options, lose_uploads, monkeypatch):
+    monkeypatch.setattr(zarr_transaction, "MAX_UPLOAD_ATTEMPTS", 2)
+    lose_uploads += [True] * 2
     with pytest.raises(FileNotFoundError, match="discarded"):
         write_rows(url, options, 1)
-    assert not read_objects(url, options) and not list_uploads(url, options)
+    assert not lose_uploads and not read_objects(url, options) and not list_uploads(url, options)
+    lose_uploads.append(True)
+    write_rows(url, options, 2)
+    check_rows(url, options, 2)
+
+
+@pytest.mark.parametrize("kind", ["create", "append", "region"])
+def test_write_is_repeated_if_a_completion_has_destroyed_its_upload(url, options, lose_uploads, kind):
+    check_write(url, options, kind, lambda: lose_uploads.append(True))
+    assert not lose_uploads and not list_uploads(url, options)
 
 
 def test_error_of_another_thread_is_not_hidden(client, cluster, url, options, monkeypatch):

@@ -85,6 +85,13 @@ class OutrankedUploadError(WriteConflictError):
     """A key was created after its upload began, so S3 may ignore that upload. publish may be called again."""
 
 
+class InterruptedCompletionError(FileNotFoundError):
+    """Tasks have sent the completions of a plan, which was undone. The whole write can be repeated.
+
+    MinIO loses the parts of an upload if the connection closes during its completion, as at a node's crash.
+    """
+
+
 class _StagingStore(WrapperStore[Any]):
     """Writes through a client, which needs fewer round trips than the store."""
 
@@ -120,7 +127,8 @@ class ObjectStagingArea:
         self.session: Session | None = None
         """If set before publish, its tasks send the requests of a large plan."""
         self._parent_keys: list[str] = []
-        self._is_applied = False
+        self._is_applied = self._has_delegated_uploads = False
+        self._start_time = time.monotonic()
         self._retry_counts = count()
         self._unused_manifest_keys: set[str] = set()
         self._other_uploads: dict[str, str] = {}
@@ -262,6 +270,8 @@ class ObjectStagingArea:
             final_keys = (keys | used_keys | {self._lock.decision_key}) - self._unused_manifest_keys
             if self._settle_publication(plan, final_keys):
                 return
+            if self.session and plan.uploads and len(plan.overwritten) >= request_tasks.MIN_KEY_COUNT:
+                self._has_delegated_uploads = True
             wait_for_each_publication(self._outer_clients)
 
     async def _confirm_uploads(self, uploads: dict[str, Upload], retry_count: int) -> bool:
@@ -402,7 +412,11 @@ class ObjectStagingArea:
         )
 
     def _make_staging_error(self) -> FileNotFoundError:
-        return FileNotFoundError(
+        # After a day an upload may have expired, which would recur.
+        is_interrupted = (
+            self._has_delegated_uploads and time.monotonic() - self._start_time < STAGING_IDLE_TIMEOUT
+        )
+        return (InterruptedCompletionError if is_interrupted else FileNotFoundError)(
             f"staged objects of {self._client.get_url()} were removed during the write or are not listed, so "
             "the write was discarded"
         )

@@ -12,7 +12,7 @@ from reorder.files.locations import join_key, resolve_location
 from reorder.files.sessions import WriteBarrier
 from reorder.files.value_checks import cast_values
 from reorder.files.zarr_arrays import to_zarr
-from reorder.files.zarr_transaction import begin_transaction, check_writable
+from reorder.files.zarr_transaction import begin_transaction, check_writable, repeat_interrupted_write
 from reorder.xarray.storing import map_elements
 
 
@@ -35,6 +35,7 @@ def write_like_dask(
     to_zarr(array, StorePath(store, join_key(path, component or "")), overwrite)  # type: ignore[arg-type]
 
 
+@repeat_interrupted_write
 def write_region(array: Array, target: zarr.Array[Any], region: tuple[slice, ...] | None) -> None:
     """Assign array to region of target in one transaction."""
     check_writable(target.store)

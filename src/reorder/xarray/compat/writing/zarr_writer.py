@@ -16,7 +16,12 @@ from reorder.files.object_store.clients import make_client
 from reorder.files.sessions import WriteBarrier
 from reorder.files.zarr_metadata import holds_same_chunks
 from reorder.files.zarr_options import choose_storage_options
-from reorder.files.zarr_transaction import ZarrTransaction, begin_transaction, check_writable
+from reorder.files.zarr_transaction import (
+    ZarrTransaction,
+    begin_transaction,
+    check_writable,
+    repeat_interrupted_write,
+)
 from reorder.xarray.compat.writing.encoding import describe_decoding
 from reorder.xarray.compat.writing.groups import (
     Tree,
@@ -36,9 +41,11 @@ from reorder.xarray.storing import (
 )
 
 
+@repeat_interrupted_write
 def write_zarr(write: Callable[..., Any], data: Tree, store: Any, options: dict[str, Any]) -> Any:
     """write is xarray's implementation of data.to_zarr, and options are its arguments."""
     check_writable(store)
+    options = dict(options)
     if isinstance(data, xr.DataTree) and (paths := set(options.get("encoding") or ()) - set(data.groups)):
         raise ValueError(f"unexpected encoding group name(s) provided: {paths}")
     storage_options = options.pop("storage_options", None)
@@ -236,6 +243,7 @@ def _hash_indexes(target: Any, region: tuple[slice, ...]) -> dict[str, int]:
     return hashes
 
 
+@repeat_interrupted_write
 def _write_deferred(
     location: Location, writes: list[_DeferredWrite], store_options: dict[str, Any] | None
 ) -> None:
