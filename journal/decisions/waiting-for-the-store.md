@@ -24,4 +24,4 @@ Its process counts among the [clients of the store](../../docs/operations/storag
 has the same limit per connection. One verified run each, on a loaded machine: the write took 30.7 s before and 19.1 s after, and the job 38.1 and 25.9 s.
 Both took 46 CPU-s per GB. If the store's total rate is the limit, there is no gain.
 
-A spare executor keeps free heap memory like any other, until it ends.
+A spare executor keeps no decoded chunks, and no free heap memory once it is idle, because `memory_limit` has no share for either.

@@ -8,7 +8,7 @@ import signal
 import socket
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -108,7 +108,10 @@ class ExecutorPool:
         on_result: Callable[[int, TaskResult], None],
         on_exit: Callable[[int, int, int], None],
         relay_count: int = 1,
+        spare_slots: Container[int] = (),
     ) -> None:
+        """An executor keeps heap_bytes of free memory between stages, or none in one of spare_slots."""
+        self._spare_slots = spare_slots
         self._loop = asyncio.get_running_loop()
         self._arena_descriptors = arena_descriptors
         self._heap_bytes = heap_bytes
@@ -141,7 +144,7 @@ class ExecutorPool:
             create_memory_file("reorder-progress"),
             OutputFiles.create(),
             not side_effects,
-            self._heap_bytes,
+            0 if slot in self._spare_slots else self._heap_bytes,
             self._relays.get_descriptor(slot),
         )
         os.ftruncate(config.progress, PROGRESS_BYTES)

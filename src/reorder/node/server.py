@@ -24,6 +24,7 @@ from reorder.node.machine import NodeMachine
 from reorder.node.planning_timer import PlanningTimer
 from reorder.node.pool import ExecutorPool
 from reorder.node.scheduling.actions import ExecutorExited, SchedulingMessage, TaskFinished
+from reorder.node.scheduling.issue import get_spare_slots
 from reorder.node.speed_probe import measure_probe_seconds
 from reorder.node.stopping import (
     INCOMPLETE_MARKER_NAME,
@@ -100,6 +101,7 @@ class NodeServer:
             self._handle_result,
             self._handle_exit,
             compute_relay_count(config.arena_bytes),
+            get_spare_slots(config.executor_count),
         )
         self._endpoint = Endpoint(
             config.connection.credentials,

@@ -51,6 +51,10 @@ See journal/decisions/waiting-for-the-store.md.
 _LAST_PRIORITY = (SequenceNumber(1 << 62), 0, 0)
 
 
+def get_spare_slots(slot_count: int) -> range:
+    return range(2 * slot_count, 3 * slot_count)
+
+
 class IssueQueue:
     """A task that writes an object to scratch takes one of slot_count further slots.
 
@@ -71,7 +75,7 @@ class IssueQueue:
         self._ready_probes: deque[Task] = deque()
         """Like _ready_copies, for those that precede all others."""
         self._idle_writer_slots = list(reversed(range(slot_count, 2 * slot_count)))
-        self._idle_spare_slots = list(reversed(range(2 * slot_count, 3 * slot_count)))
+        self._idle_spare_slots = list(reversed(get_spare_slots(slot_count)))
         self._waiting_count = 0
         """As of the last tick, the running tasks that have reached STORE_WAIT_SECONDS."""
         self._ready_writers: list[Task] = []
