@@ -21,6 +21,7 @@ REQUIRED_TASKS_PER_SECOND = 40_000
 @click.option("--duration", type=click.FloatRange(min=0.1), default=60, show_default=True, help="Seconds.")
 @click.option("--mode", type=click.Choice(["precise", "deferred"]), default="precise", show_default=True)
 @click.option("--fusion/--no-fusion", "has_fusion", default=True, help="Whether consecutive launches fuse.")
+@click.option("--read-interval", type=click.IntRange(min=0), default=0, help="Launches between two reads.")
 @cluster.cores_option
 @cluster.address_option
 @output_option
@@ -30,6 +31,7 @@ def main(
     duration: float,
     mode: str,
     has_fusion: bool,
+    read_interval: int,
     core_count: int,
     address: str | None,
     output: Path | None,
@@ -39,7 +41,9 @@ def main(
     runs = []
     for node_count in node_counts[:1] if address else node_counts:
         with cluster.open_cluster(address, node_count) as (connection_file, _):
-            runs.append(measure_sustained_load(connection_file, tile_count, duration, mode=mode))
+            runs.append(
+                measure_sustained_load(connection_file, tile_count, duration, read_interval, mode=mode)
+            )
         ratio = runs[-1]["tasks_per_second"] / REQUIRED_TASKS_PER_SECOND
         print_line(
             f"{format_sustained_load(runs[-1])}; {ratio:.1f}x the required {REQUIRED_TASKS_PER_SECOND:,}"

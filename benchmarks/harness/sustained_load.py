@@ -14,8 +14,13 @@ WARMUP_LAUNCH_COUNT = 3
 INTERVAL_SECONDS = 5.0
 
 
-def measure_sustained_load(address: str, tile_count: int, duration: float, **settings: Any) -> dict[str, Any]:
-    """leader_cpu_fraction is None if the leading coordinator is on another host."""
+def measure_sustained_load(
+    address: str, tile_count: int, duration: float, read_interval: int = 0, **settings: Any
+) -> dict[str, Any]:
+    """leader_cpu_fraction is None if the leading coordinator is on another host.
+
+    Unless read_interval is 0, one element is read after that many launches.
+    """
     with ro.connect(address, **settings) as client:
         array = workloads.create_array(tile_count)
         for _ in range(WARMUP_LAUNCH_COUNT):
@@ -26,20 +31,24 @@ def measure_sustained_load(address: str, tile_count: int, duration: float, **set
         cpu_before = {
             name: cluster.get_cpu_seconds(process) for name, process in processes.items() if process
         }
-        latencies, start = [], time.perf_counter()
+        latencies, read_count, start = [], 0, time.perf_counter()
         checkpoints = [(start, client.get_stats()["tasks_committed"])]
         while (launch_start := time.perf_counter()) < start + duration:
             if launch_start >= checkpoints[-1][0] + INTERVAL_SECONDS:
                 checkpoints.append((launch_start, client.get_stats()["tasks_committed"]))
             array = workloads.map_tiles(workloads.increment_tile, array)
             latencies.append(time.perf_counter() - launch_start)
+            if read_interval and len(latencies) % read_interval == 0:
+                value, read_count = array[0, 0].item(), read_count + 1
+                if value != WARMUP_LAUNCH_COUNT + len(latencies):
+                    raise AssertionError(f"read {value=} after {len(latencies)} launches")
         client.sync()
         seconds, statistics = time.perf_counter() - start, client.get_stats()
         cpu = {name: cluster.get_cpu_seconds(processes[name]) - before for name, before in cpu_before.items()}
         status = cluster.get_cluster_status(address)
         workloads.check_increments(array, WARMUP_LAUNCH_COUNT + len(latencies))
 
-    task_count = statistics["tasks_committed"] - checkpoints[0][1]
+    task_count = statistics["tasks_committed"] - checkpoints[0][1] - read_count  # A read is one task.
     if task_count != tile_count * len(latencies):
         raise AssertionError(
             f"tasks_committed={task_count} for {len(latencies)} launches of {tile_count} tiles"
