@@ -42,6 +42,8 @@ _decode_exports = make_decoder(tuple[Operand, ...])
 class LoadTask(ChildTask):
     """Reads the next block of an exported result from scratch, so that parent can adopt it."""
 
+    has_own_stage = True
+
     def __init__(self, parent: BlockTask, cached: KeptResult, input_keys: bytes) -> None:
         index = len(cached.keys)
         operand, output = _decode_exports(cached.exports)[index], parent.stage.outputs[index]

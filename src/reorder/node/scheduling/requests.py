@@ -8,6 +8,7 @@ from reorder.node.scheduling.task import (
     StolenTask,
     Task,
 )
+from reorder.primitives.stage import encode_inline
 from reorder.storage.interface import StorageFullError
 
 
@@ -50,11 +51,11 @@ def _pin_inputs(task: Task) -> list[InputPart] | None:
 
 def build_request(task: Task, inputs: list[InputPart]) -> TaskRequest:
     launch, stage_index = task.launch, task.key[1]
-    is_derived = task.stage is not launch.descriptor.stages[stage_index]
+    is_derived = task.stage is not launch.descriptor.stages[stage_index] and not task.has_own_stage
     is_block = type(task) is BlockTask or (type(task) is StolenTask and task.is_whole_block)
     return TaskRequest(
         launch.context.epoch,
-        launch.get_stage_bytes(stage_index),
+        encode_inline(task.stage) if task.has_own_stage else launch.get_stage_bytes(stage_index),
         launch.descriptor.environments[stage_index],
         task.block,
         inputs,

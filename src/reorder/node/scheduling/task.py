@@ -69,6 +69,8 @@ class Task(InputSet):
     crash: ExecutorCrash | None = None
     """The latest one, except that a SIGKILL, which can come from outside, does not replace another."""
     has_inputs = False
+    has_own_stage = False
+    """Its stage is neither one of its launch nor derived from one."""
 
     def __init__(self, launch: NodeLaunch, stage_index: int, stage: Stage, block: int) -> None:
         super().__init__()
