@@ -168,7 +168,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A result of a file replaced a durable array, and was not stored](file-result-replaces-durable-array.md)
 - [The files of one write were published one by one](files-are-published-one-by-one.md)
 - [find_failures listed good tiles after an overwrite](find-failures-after-overwrite.md)
-- [A launch of long tasks seemed to stand still](finished-tasks-reported-late.md)
+- [A launch of long tasks seemed to stand still (partly open)](finished-tasks-reported-late.md)
 - [The first attribute of a package's function did not reach tasks](first-attribute-of-package-function.md)
 - [Fixes by release](fixes-by-release.md)
 - [The test of interrupted locks ended early](flaky-lock-test.md)
