@@ -9,6 +9,7 @@ import xarray as xr
 import zarr
 
 import reorder as ro
+from reorder.array.reductions import grouped
 from reorder.driver.core.dispatch import Dispatcher
 from reorder.primitives import input_keys
 from reorder.primitives.execution import PartReader
@@ -257,3 +258,15 @@ def test_group_reduction_of_many_stored_blocks_reads_few_per_task(shared_cluster
         actual, expected = (getattr(item.groupby("label"), method)().values for item in (actual, expected))
     np.testing.assert_allclose(actual, expected)
     assert max(len(group_reads(stage.get_block_reads(0))) for stage in stages) <= 100
+
+
+def test_group_reduction_of_a_file_merges_its_states_in_levels(shared_cluster, tmp_path, stages, monkeypatch):
+    monkeypatch.setattr(grouped, "MAX_FLAT_BLOCKS", 1)
+    monkeypatch.setattr(grouped, "TREE_FAN_IN", 2)
+    values, labels = np.random.default_rng(0).random((2400, 4)), np.arange(2400) // 3 % 5
+    zarr.create_array(tmp_path, data=values, chunks=(30, 4))
+    expected = xr.DataArray(values, {"label": ("time", labels)}, ("time", "x"))
+    with connect_to_empty_cluster(shared_cluster, runahead=False, min_block_elements=1):
+        actual = expected.copy(data=ro.from_zarr(tmp_path)).groupby("label").std().values
+    np.testing.assert_allclose(actual, expected.groupby("label").std())
+    assert len(stages) > 2 and stages[0].loop.placement.block_count > 2

@@ -43,7 +43,7 @@ from reorder.protocol.grid import Chunks, Grid, encode_chunks, get_bounds, group
 Indices = NDArray[np.int64]
 
 MAX_FLAT_BLOCKS = 256
-"""Groups that span more stored blocks along their axis are reduced by a tree. Each task would read all."""
+"""Groups that span more blocks along their axis are reduced by a tree. Each task would read all."""
 TREE_FAN_IN = 16
 
 MAX_READS_PER_CHUNK = 8
@@ -246,6 +246,8 @@ def _add_streaming_stages(
         _replace_axis(other_blocks, axis, encode_chunks(np.diff(bounds))), cluster.shard_count
     )
     results = _append_stage(launch, loop, kernel, [values], [dtype] if is_last else dtypes)
+    if not is_last and _has_distant_parts(codes, bounds):
+        return _add_tree_stages(launch, results, axis, state_codes, reducer, dtypes, dtype, False)
     return results[0] if is_last else _merge_states(launch, results, axis, state_codes, reducer, dtype)
 
 
