@@ -20,6 +20,11 @@ Grid = tuple[Chunks, ...]
 Region = tuple[tuple[int, int], ...]
 """Half-open (start, stop) range per axis."""
 
+Cells = tuple[tuple[int, Region], ...]
+
+MAX_CACHED_CELLS = 256
+"""Only the last few splits into more cells are cached. Each cell takes about 200 bytes."""
+
 MAX_EXPLICIT_BOUNDS = 512
 """The bounds of more chunks are computed on demand, which limits what a cache entry retains."""
 
@@ -199,9 +204,26 @@ def get_cell_region(grid: Grid, index: int) -> Region:
     )
 
 
-@cache_short_grids(1024, has_long_axis)
-def split_region(grid: Grid, region: Region) -> tuple[tuple[int, Region], ...]:
+def split_region(grid: Grid, region: Region) -> Cells:
     """Return (linear index, intersection) for each grid cell that has elements in region."""
+    if has_long_axis(grid):
+        return _list_cells(grid, region)
+    cells = _list_few_cells(grid, region)
+    return _list_many_cells(grid, region) if cells is None else cells
+
+
+@lru_cache(maxsize=1024)
+def _list_few_cells(grid: Grid, region: Region) -> Cells | None:
+    cells = _list_many_cells(grid, region)
+    return cells if len(cells) <= MAX_CACHED_CELLS else None
+
+
+@lru_cache(maxsize=4)
+def _list_many_cells(grid: Grid, region: Region) -> Cells:
+    return _list_cells(grid, region)
+
+
+def _list_cells(grid: Grid, region: Region) -> Cells:
     cells: list[tuple[int, Region]] = [(0, ())]
     for chunks, (start, stop) in zip(grid, region, strict=True):
         bounds = get_bounds(chunks)
