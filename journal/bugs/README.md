@@ -273,6 +273,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [`reorder logs` merged by local time](logs-merged-by-local-time.md)
 - [Long chains of spatial and temporal operations did not finish](long-chains-of-halos.md)
 - [An extended lease outlived a leader change](long-lease-after-leader-change.md)
+- [Assignments visit every block, and long joins are refused (open)](loops-over-large-arrays.md)
 - [An error of the clean-up replaced the note that a write may have committed](lost-commit-note.md)
 - [Valid definitions lost parts in tasks](lost-definitions.md)
 - [An unstored `xr.map_blocks` result of release 0.3.0 could not be read](map-blocks-of-release-0.3.md)
@@ -502,6 +503,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [An array took the values of a copy that was renamed into its place](swapped-store-changed-values.md)
 - [Reductions were quadratic, and selections by a mask leaked memory](tasks-decode-long-grids.md)
 - [A truncated file among many gave wrong times](tasks-opened-truncated-files.md)
+- [Each task of a scan or a climatology read every block](tasks-read-every-block.md)
 - [A copy of a temporary directory was removed](temporary-directory-copy-removed.md)
 - [An open temporary file missed the write to its name](temporary-file-stays-empty.md)
 - [Servers with temporary directories took over durable state](temporary-server-in-persistent-cluster.md)

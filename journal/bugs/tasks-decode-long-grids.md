@@ -13,3 +13,6 @@
 **Cost.** A check of the length before each cached function of a grid.
 
 **Test.** `tests/unit/test_stage_transfer.py`, `test_dropped_selections_by_a_mask_leave_no_memory`.
+
+**The same kind.** A monthly quantile of 350,000 maps took a node to 1,190 MiB of its 1,024. The cache of `split_region` kept 43,750 cells per task, and now keeps only four large results
+(`tests/unit/test_grid_caches.py`). The first guess was the records of fetched parts. A limit on their number was written and dropped, because the budget already counts them.

@@ -57,3 +57,13 @@ def test_small_cluster_benchmark_verifies_both_versions():
     assert process.returncode == 0, process.stderr
     runs = json.loads(process.stdout)["runs"]
     assert runs["reorder 8000 array"][0]["errors"] and runs["reorder 8000 xarray"][0]["errors"]
+
+
+@pytest.mark.long
+def test_map_counts_benchmark_verifies_its_repairs():
+    command = "-m benchmarks.map_counts --maps 200 --nodes 2 --analysis repair_with_neighbors"
+    process = subprocess.run(
+        [sys.executable, *command.split()], cwd=REPOSITORY, capture_output=True, text=True
+    )
+    assert process.returncode == 0, process.stderr
+    assert json.loads(process.stdout)["analyses"]["repair_with_neighbors"]["runs"][0]["node_bytes"]
