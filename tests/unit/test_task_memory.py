@@ -204,3 +204,25 @@ def test_estimate_covers_the_halo_of_an_unstored_window():
     expression = Blockwise(shape, "<f8", (Source(shape, "<f8", Payload(b"")),), call)
     stage = Stage(plan_tile_loop(call.cells, 200), (Operand(expression, axes),), (), lazy_operands=True)
     assert scratch._estimate_scratch_bytes(stage, 0, False) == 3 * 80 + 3 * 8 * (100 + 10)
+
+
+def make_budget_task(side_effects=False, writes_scratch=False):
+    stage = Stage(plan_tile_loop((((1, 1),),), 1), (), (), writes_scratch=writes_scratch)
+    launch = SimpleNamespace(command=SimpleNamespace(side_effects=side_effects))
+    return SimpleNamespace(stage=stage, launch=launch, scratch_bytes=1)
+
+
+def test_arena_yields_memory_to_an_unconfined_executor(harness):
+    budget = scratch.ScratchBudget(ARENA_BYTES, harness.store)
+    assert budget.reserve_memory(make_budget_task(), [])
+    assert get_resident_bytes(harness) >= (len(KEYS) - 1) * BLOCK_BYTES
+    harness.wait_until(lambda: budget.reserve_memory(make_budget_task(side_effects=True), []))
+    assert get_resident_bytes(harness) <= BLOCK_BYTES
+
+
+@pytest.mark.parametrize(("arena_bytes", "is_started"), [(40 * MIB, False), (64 * MIB, True)])
+def test_further_writer_leaves_half_of_the_arena(tmp_path, arena_bytes, is_started):
+    with StoreHarness(tmp_path, arena_bytes, 0) as harness:
+        budget, writer = scratch.ScratchBudget(arena_bytes, harness.store), make_budget_task(False, True)
+        assert budget.reserve_memory(writer, [])
+        assert budget.can_start(make_budget_task(False, True), [writer]) == is_started

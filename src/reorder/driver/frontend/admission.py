@@ -233,10 +233,16 @@ class Admission:
             outputs = {output.version for stage in launch.stages for output in stage.outputs}
             operands = [operand.expression for stage in launch.stages for operand in stage.operands]
             inputs = {version for operand in operands for version in get_versions(operand)} - outputs
-            is_shuffled = len(launch.stages) > 1 or any(map(has_rechunk, operands))
-            result = PlannedResult(largest, is_shuffled=is_shuffled)
+            reads_rechunk = any(map(has_rechunk, operands))
+            if inputs and not (reads_rechunk or self._has_committed_version(inputs)):
+                return  # x = f(x) frees such an input before it has a backup. An expression would keep it.
+            result = PlannedResult(largest, is_shuffled=reads_rechunk or len(launch.stages) > 1)
             if not self.reclaim_node_storage(result, inputs.union(others), nbytes - largest.nbytes):
                 raise NodeOverflowError
+
+    def _has_committed_version(self, versions: set[Version]) -> bool:
+        values = self._queue.channel.inspect_core(lambda core: list(core.tables.committed.values()))
+        return any(not versions.isdisjoint(value.versions) for value in values)
 
     def _request_shard_return(self, nbytes: int) -> bool:
         """Return whether nbytes fit once the members that lost their shards for being slow have them back."""

@@ -50,6 +50,8 @@ RECOMPUTED_COPIES = 5
 """The same for a tile of a function that runs again inside the task, however little of it the task uses."""
 HALO_COPIES = 3
 """Of a cell of a built-in window: its values, the halo from the last cell, and the halo for the next."""
+UNCONFINED_BYTES = 32 << 20
+"""Private memory of an executor that has written files, together with its helper process."""
 ESTIMATE_THRESHOLD = 0.75
 """While this fraction of the arena takes no memory, a small launch does not pay for a reservation."""
 
@@ -70,12 +72,22 @@ class ScratchBudget:
         self._is_waiting = False
         self._writer_count = 0
         """The most writers of scratch that have run at once. Their processes have no share of their own."""
+        self._unconfined_count = 0
+        """The same for tasks with effects. They take memory from the arena, and delay no task."""
 
     def can_start(self, task: Task, running: Collection[Task]) -> bool:
-        if not running or self._has_memory(task, running):
+        if not running or (self._can_add_process(task, running) and self._has_memory(task, running)):
             return True
         self.clients.record_shortage(task)
         return False
+
+    def _can_add_process(self, task: Task, running: Collection[Task]) -> bool:
+        """A further writer keeps its process, which must leave half of the arena for blocks."""
+        return (
+            not task.stage.writes_scratch
+            or sum(item.stage.writes_scratch for item in running) < max(1, self._writer_count)
+            or self._compute_process_bytes() + PROCESS_BYTES <= self._share_bytes + self._arena_bytes / 2
+        )
 
     def _has_memory(self, task: Task, running: Collection[Task]) -> bool:
         excess_bytes = self._compute_excess_bytes(task, running)
@@ -106,8 +118,12 @@ class ScratchBudget:
         if task.stage.writes_scratch:
             writer_count = 1 + sum(item.stage.writes_scratch for item in running)
             self._writer_count = max(self._writer_count, writer_count)
+        if task.launch.command.side_effects:
+            unconfined_count = 1 + sum(item.launch.command.side_effects for item in running)
+            self._unconfined_count = max(self._unconfined_count, unconfined_count)
         if self.clients.nbytes or self._store.get_unbacked_bytes() < ESTIMATE_THRESHOLD * self._arena_bytes:
-            excess_bytes = max(0, self._compute_excess_bytes(task, running))
+            unconfined_bytes = self._unconfined_count * UNCONFINED_BYTES
+            excess_bytes = max(0, self._compute_excess_bytes(task, running) + unconfined_bytes)
         if excess_bytes and excess_bytes > self._store.get_unbacked_bytes():
             self._store.release_memory(excess_bytes)
             self._is_waiting = self._store.is_releasing_memory()
