@@ -26,8 +26,9 @@ def get_peak_bytes(process):
 
 @pytest.mark.long
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one task may always run")
-def test_chain_on_tiles_of_a_fifth_of_the_memory_stays_within_the_limit(tmp_path):
-    row_length = MEMORY_LIMIT // 5 // 8
+def test_chain_on_tiles_of_a_third_of_the_memory_stays_within_the_limit(tmp_path):
+    """The peak is three or four tiles, depending on the heap, plus the interpreter. Both exceed the limit."""
+    row_length = MEMORY_LIMIT // 3 // 8
     zarr.create_array(tmp_path / "archive", shape=(5, row_length), chunks=(1, row_length), dtype=float)
     with (
         ro.LocalCluster(1, MEMORY_LIMIT, executors_per_node=1, disk_limit="1MiB") as cluster,
