@@ -105,7 +105,7 @@ class RelayClient:
                 _fork_relay(executor_end, relay_end)
             else:
                 socket.send_fds(shared_relay, [b"\0"], [relay_end.fileno()])
-        settings = ChannelSettings(list(stores.values()), may_write, working_directory)
+        settings = ChannelSettings(list(stores.items()), may_write, working_directory)
         with self._use_channel() as channel:
             channel.send_message(msgpack.encode(settings))
 

@@ -23,14 +23,17 @@ from reorder.primitives.block_store import BlockStore, Buffer
 from reorder.primitives.network_access import network_access
 
 PROCESS_NAME = "reorder-relay"
+MAX_SHARED_STORES = 4
 
+_shared_stores: dict[str, BlockStore] = {}
+"""By key, least recently opened first. fsspec would give each thread its own client, of 15 MB."""
 _loading_lock = threading.Lock()
 """Concurrent imports of one package can see each other's unfinished modules."""
 
 
 class ChannelSettings(Struct, array_like=True):
-    array_pickles: list[bytes]
-    """Of one array in each store."""
+    stores: list[tuple[str, bytes]]
+    """For each, a key that only equal stores have, and the pickle of one array in it."""
     may_write: bool
     working_directory: bytes
 
@@ -83,10 +86,15 @@ class _ChannelServer:
         self._get_store = cache(self._load_store)
 
     def _load_store(self, index: int) -> BlockStore:
+        key, array_pickle = self._settings.stores[index]
         with _loading_lock:
             with suppress(OSError):  # The options of a store may have relative paths.
                 os.chdir(self._settings.working_directory)
-            store: BlockStore = pickle.loads(self._settings.array_pickles[index]).store
+            is_shared = key in _shared_stores
+            store: BlockStore = _shared_stores.pop(key) if is_shared else pickle.loads(array_pickle).store
+            _shared_stores[key] = store
+            if len(_shared_stores) > MAX_SHARED_STORES:
+                del _shared_stores[next(iter(_shared_stores))]
         return store
 
     def serve_request(self) -> None:

@@ -8,9 +8,15 @@ import numpy as np
 import psutil
 import pytest
 import zarr
+from msgspec import msgpack
 
 import reorder as ro
+from reorder.executor import relay_server
+from reorder.executor.relay_client import _get_store_key
 from reorder.executor.relay_server import PROCESS_NAME
+from reorder.files.object_store.block_store import open_block_store
+from reorder.primitives.scratch_arrays import ScratchArray
+from reorder.primitives.scratch_layout import ScratchLayout
 from tests.capacity_support import SERIES_CHUNKS, VALUES, connect_with_capacity, open_archive
 from tests.integration.stores.s3_requests import request_hooks
 
@@ -89,8 +95,6 @@ def test_relay_that_dies_during_a_write_changes_no_value(series, cluster):
 def test_setup_configures_the_relay_of_its_executor(cluster, options, url, tmp_path):
     def count_requests():
         """The relay is a fork of the executor, and so has this patch."""
-        from reorder.executor import relay_server
-
         read_ranges = relay_server._ChannelServer._read_ranges
 
         def record_read(*arguments):
@@ -106,3 +110,17 @@ def test_setup_configures_the_relay_of_its_executor(cluster, options, url, tmp_p
         series = open_archive(tmp_path).rechunk(SERIES_CHUNKS)
         np.testing.assert_array_equal(series.map_blocks(np.negative, dtype=float), -VALUES)
     assert (tmp_path / "read").exists()
+
+
+def test_channels_of_one_relay_share_their_store(options, url):
+    def load_store(prefix):
+        array = ScratchArray(open_block_store(url, options), prefix, layout, "<f8")
+        data = array.store.pack_payload(array).data
+        settings = relay_server.ChannelSettings([(_get_store_key(data), data)], False, b"")
+        executor_end, relay_end = socket.socketpair()
+        with executor_end, relay_end:
+            relay_server.Channel(executor_end).send_message(msgpack.encode(settings))
+            return relay_server._ChannelServer(relay_end)._load_store(0)
+
+    layout = ScratchLayout((((1, 1),),), (((1, 1),),), 8, False)
+    assert load_store("first") is load_store("second")

@@ -85,12 +85,14 @@ class ScratchBudget:
         """A further writer keeps its process, which must leave half of the arena for blocks."""
         return (
             not task.stage.writes_scratch
-            or sum(item.stage.writes_scratch for item in running) < max(1, self._writer_count)
+            or sum(item.stage.writes_scratch for item in running)
+            < max(1, self._writer_count, self.clients.writer_count)
             or self._compute_process_bytes() + PROCESS_BYTES <= self._share_bytes + self._arena_bytes / 2
         )
 
     def _has_memory(self, task: Task, running: Collection[Task]) -> bool:
-        excess_bytes = self._compute_excess_bytes(task, running)
+        start_bytes = self.clients.get_start_bytes(task, running)
+        excess_bytes = self._compute_excess_bytes(task, running) + start_bytes
         if excess_bytes <= 0 or excess_bytes <= self._store.get_unbacked_bytes() / 2:
             return True
         # reserve_memory returns free pages to the system.
@@ -100,7 +102,7 @@ class ScratchBudget:
             # Its launch receives few tiles, and a writer frees them.
             return excess_bytes <= free_bytes - stage.get_allocated_bytes() / stage.loop.placement.block_count
         # The processes do not grow, so arriving blocks get half of what those leave.
-        process_bytes = max(0, self._compute_process_bytes() - self._share_bytes)
+        process_bytes = max(0, self._compute_process_bytes() + start_bytes - self._share_bytes)
         return excess_bytes <= (free_bytes + min(process_bytes, free_bytes)) / 2
 
     def is_waiting(self) -> bool:
@@ -115,7 +117,7 @@ class ScratchBudget:
         Return False if task has to wait until blocks have been written. This can raise StorageFullError.
         """
         excess_bytes = 0
-        if task.stage.writes_scratch:
+        if task.stage.writes_scratch and not task.stage.buffers_object:  # clients counts the others.
             writer_count = 1 + sum(item.stage.writes_scratch for item in running)
             self._writer_count = max(self._writer_count, writer_count)
         if task.launch.command.side_effects:

@@ -17,6 +17,7 @@ from reorder.primitives.stage import Stage
 
 CLIENT_LIBRARIES = (b"s3fs", b"gcsfs", b"adlfs")
 """The pickle of a source or a sink names the library that loading it imports."""
+RELAYED_WRITER_BYTES = 32 << 20
 MAX_KNOWN_STAGES = 1024
 IDLE_CLIENT_SECONDS = 2.0
 """After this long, an unconfined executor may end. A new one takes about a second to import the library."""
@@ -30,66 +31,95 @@ class _Process(Enum):
     SCRATCH_WRITER = auto()
     SHARED_RELAY = auto()
     """Replaces the last two, unless the launch has setups. See node.relay_pool."""
+    RELAYED_WRITER = auto()
+    """Uses SHARED_RELAY, and so has only the codecs."""
+
+
+_SHARED_BYTES = {_Process.SHARED_RELAY: RELAY_PROCESS_BYTES, _Process.RELAYED_WRITER: RELAYED_WRITER_BYTES}
+"""Any number of slots may use these."""
+_RELAYED_PROCESSES = {
+    _Process.SCRATCH_READER: _Process.SHARED_RELAY,
+    _Process.SCRATCH_WRITER: _Process.RELAYED_WRITER,
+}
 
 
 class StoreClients:
-    """The processes of each kind take at most the share beside the arena, or there is only one of them."""
+    """The processes of each kind take at most the share beside the arena, or there is only one of them.
+
+    While scratch is in use the arena has few blocks, so further unconfined executors start if memory is free.
+    """
 
     def __init__(self, arena_bytes: int) -> None:
         self.nbytes = 0
         self._max_slot_count = max(1, compute_share_bytes(arena_bytes) // CLIENT_PROCESS_BYTES)
         self._relay_count = compute_relay_count(arena_bytes)
         self._slots: dict[_Process, set[int]] = {process: set() for process in _Process}
-        self._use_times: dict[int, float] = {}
-        """By slot with an UNCONFINED_EXECUTOR: the first tick after its last task has started or run."""
-        self._is_relayed_task_delayed = False
-        """Since the last tick, a task that needs no such executor has lacked memory."""
+        self._use_times: dict[tuple[_Process, int], float] = {}
+        """By kind and slot: the first tick after the last task of that process has started or run."""
+        self._delayed_processes: set[_Process | None] = set()
+        """Of the tasks that have lacked memory since the last tick."""
         self._processes: dict[int, _Process | None] = {}
         """By hash of an encoded stage, so that its expressions are traversed once and are not retained."""
 
+    @property
+    def writer_count(self) -> int:
+        return len(self._slots[_Process.RELAYED_WRITER]) + len(self._slots[_Process.SCRATCH_WRITER])
+
+    def _is_at_limit(self, process: _Process) -> bool:
+        return process not in _SHARED_BYTES and len(self._slots[process]) >= self._max_slot_count
+
+    def _may_exceed_limit(self, process: _Process | None) -> bool:
+        return process is _Process.UNCONFINED_EXECUTOR and bool(self._slots[_Process.SHARED_RELAY])
+
     def filter_slots(self, task: Task, idle_slots: Collection[int]) -> Collection[int]:
         """Return those of idle_slots in which task may run, in their order."""
-        process = self._get_process(task)
-        if (
-            process is None
-            or process is _Process.SHARED_RELAY
-            or len(self._slots[process]) < self._max_slot_count
-        ):
+        if (process := self._get_process(task)) is None or not self._is_at_limit(process):
             return idle_slots
-        return [slot for slot in idle_slots if slot in self._slots[process]]
+        slots = [slot for slot in idle_slots if slot in self._slots[process]]
+        return slots or (idle_slots if self._may_exceed_limit(process) else [])
+
+    def get_start_bytes(self, task: Task, running: Collection[Task]) -> int:
+        """Return the memory of a process beyond the limit, if task would start one beside running."""
+        process = _Process.UNCONFINED_EXECUTOR
+        if not (self._may_exceed_limit(process) and self._is_at_limit(process) and self.makes_requests(task)):
+            return 0
+        return CLIENT_PROCESS_BYTES * (self._slots[process] <= {item.attempt.slot for item in running})
 
     def makes_requests(self, task: Task) -> bool:
         """Return whether the executor of task itself talks to an object store."""
         return self._get_process(task) is _Process.UNCONFINED_EXECUTOR
 
     def record_slot(self, task: Task, slot: int) -> None:
-        if (process := self._get_process(task)) is _Process.SHARED_RELAY:
-            slot %= self._relay_count
-        elif process is _Process.UNCONFINED_EXECUTOR:
-            self._use_times.pop(slot, None)
-        if process is not None and slot not in self._slots[process]:
+        if (process := self._get_process(task)) in _SHARED_BYTES:
+            self._add_process(_Process.SHARED_RELAY, slot % self._relay_count)
+        if process is not None and process is not _Process.SHARED_RELAY:
+            self._add_process(process, slot)
+            self._use_times.pop((process, slot), None)
+
+    def _add_process(self, process: _Process, slot: int) -> None:
+        if slot not in self._slots[process]:
             self._slots[process].add(slot)
-            self.nbytes += RELAY_PROCESS_BYTES if process is _Process.SHARED_RELAY else CLIENT_PROCESS_BYTES
+            self.nbytes += _SHARED_BYTES.get(process, CLIENT_PROCESS_BYTES)
 
     def record_shortage(self, task: Task) -> None:
-        if self._slots[_Process.UNCONFINED_EXECUTOR]:
-            self._is_relayed_task_delayed |= self._get_process(task) not in (
-                None,
-                _Process.UNCONFINED_EXECUTOR,
-            )
+        if self.nbytes:
+            self._delayed_processes.add(self._get_process(task))
 
     def end_idle_executors(self, running: Mapping[int, Task], now: float) -> list[EndUnconfinedExecutor]:
-        """Give the memory of the executors that have read an archive to the tasks that use scratch."""
-        slots, actions = self._slots[_Process.UNCONFINED_EXECUTOR], []
-        for slot in list(slots):
-            if slot in running and self._get_process(running[slot]) is not _Process.SHARED_RELAY:
-                self._use_times[slot] = now
-            idle_seconds = now - self._use_times.setdefault(slot, now)
-            if self._is_relayed_task_delayed and idle_seconds >= IDLE_CLIENT_SECONDS:
-                slots.remove(slot)
-                self.nbytes -= CLIENT_PROCESS_BYTES
-                actions.append(EndUnconfinedExecutor(slot))
-        self._is_relayed_task_delayed = False
+        """End those beyond the limit, and those whose memory another kind of task of a store lacks."""
+        actions = []
+        for process in (_Process.UNCONFINED_EXECUTOR, _Process.RELAYED_WRITER):
+            slots, is_memory_needed = self._slots[process], bool(self._delayed_processes - {None, process})
+            for slot in list(slots):
+                if slot in running and self._get_process(running[slot]) is not _Process.SHARED_RELAY:
+                    self._use_times[process, slot] = now
+                is_idle = now - self._use_times.setdefault((process, slot), now) >= IDLE_CLIENT_SECONDS
+                is_excess = self._may_exceed_limit(process) and len(slots) > self._max_slot_count
+                if is_idle and (is_memory_needed or is_excess):
+                    slots.remove(slot)
+                    self.nbytes -= _SHARED_BYTES.get(process, CLIENT_PROCESS_BYTES)
+                    actions.append(EndUnconfinedExecutor(slot))
+        self._delayed_processes.clear()
         return actions
 
     def _get_process(self, task: Task) -> _Process | None:
@@ -99,9 +129,9 @@ class StoreClients:
                 self._processes.clear()
             self._processes[key] = _find_process(launch.descriptor.stages[stage_index], launch.payloads)
         process = self._processes[key]
-        is_relayed = process in (_Process.SCRATCH_READER, _Process.SCRATCH_WRITER)
-        has_setups = launch.descriptor.environments[stage_index].setups
-        return _Process.SHARED_RELAY if is_relayed and not has_setups else process
+        if process is None or launch.descriptor.environments[stage_index].setups:
+            return process
+        return _RELAYED_PROCESSES.get(process, process)
 
 
 def _find_process(stage: Stage, payloads: dict[bytes, bytes | None]) -> _Process | None:
