@@ -41,7 +41,28 @@ of a loaded machine. The two variants alternated, and gave equal version tables 
 MinIO is 0.5 s slower for 12,000 nested keys, with 2.5 CPU-s of the server instead of 1.8. That loss is accepted for the gain on larger arrays.
 Neither Amazon's S3 nor separate machines were measured.
 
-## Publication is unchanged
+## Exact ranges
+
+With 16 ranges, 466 machines still waited 7 to 9 s. That store needs about 7 ms per directory, one after another, so a range of 750 keys takes 10 s whatever the load.
+Narrow ranges need exact boundaries, or each overlaps the next by most of a page. The name at any index of the sorted chunk grid is now computed, and `MaxKeys` ends the
+last page of a range with the first key of the next. The first pages are short, which bounds the overlap in a sparse array. There are up to 128 ranges, from 1,000 files on.
+A write lists its own objects and the replaced ones in ranges too. A handler parses the objects of a page in place of botocore, which takes 35 µs of the client's CPU per key
+instead of 75 on a loaded machine.
+
+Seconds for 12,000 nested keys, two runs on a loaded machine, with four threads per server and no added latency:
+
+| Ranges | SeaweedFS | Its CPU-s | MinIO | Its CPU-s |
+| --- | --- | --- | --- | --- |
+| 1, one run | 12.3 | 20.9 | 1.2 | 1.5 |
+| 16, estimated, as before | 5.3, 3.9 | 7.8 | 2.2, 2.3 | 3.4 |
+| 16, exact | 1.7, 2.8 | 5.8 | 1.5, 2.9 | 2.9 |
+| 48, exact | 1.5, 1.3 | 4.1 | 1.9, 3.8 | 3.6 |
+| 96, exact | 1.1, 1.2 | 3.9 | **2.6, 3.6** | 4.3 |
+
+MinIO needs more CPU time for each further range, and loses up to a second against the 16. Listing in tasks was not built: the client is not the limit
+at this size, and the opening would become a launch. Validators in place of a listing cannot show that a chunk was removed.
+
+## Publication by the client
 
 3,042 uploads of one part, single runs:
 
@@ -56,7 +77,4 @@ Neither Amazon's S3 nor separate machines were measured.
 One completion per chunk is the protocol's minimum, and more concurrency gains nothing. SeaweedFS needs 3.6 times the client's CPU time.
 The HEAD request before an upload is made by the tasks, and only for an update of an existing array, so the main job has none.
 
-## What stands in the way
-
-The client's CPU. By extrapolation, 470,000 chunks take 33 s of it to list, and 300 s to complete on a server that is fast enough.
-Only [completion by the tasks](s3-transfers.md#publication) would remove the latter.
+[Tasks now send these requests](requests-in-tasks.md).

@@ -59,7 +59,7 @@ No chunk is copied on S3: the client confirms and completes one upload per chunk
 
 | Option | Why not |
 | --- | --- |
-| Tasks complete the uploads | It would scale with the nodes. But a launch would run after the decision and under the lock, where a `ClusterError` can neither be raised (the write is applied) nor dropped. Not built |
+| Tasks complete the uploads | It would scale with the nodes. But a launch would run after the decision and under the lock, where a `ClusterError` can neither be raised (the write is applied) nor dropped. [Built later](requests-in-tasks.md) |
 | Write a new array in place | See [the protocol](object-store-publication.md): a late task could add a chunk to a later store |
 
 ## Functions that read scratch
