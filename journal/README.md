@@ -84,6 +84,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Checks of remote rasters](decisions/remote-raster-checks.md)
 - [A rollback's error can still arrive twice](decisions/repeated-thread-errors.md)
 - [Tasks whose result depends on when or where they run](decisions/reproducible-tasks.md)
+- [Tasks send the requests of a large publication](decisions/requests-in-tasks.md)
 - [Repeating only what was lost](decisions/restricted-replay.md)
 - [A written object or chunk is a finished task](decisions/finished-writes.md)
 - [A cache for results that are not stored](decisions/result-cache.md)

@@ -72,6 +72,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [A copy of a lost array blocked all commits](copy-of-lost-array.md)
 - [Lazy arithmetic stalled after assignments to bands of a large file](coverage-test-stalls-driver.md)
 - [A chunk was read although an assignment had covered it](covered-chunk-is-read.md)
+- [A node's crash destroyed the uploads that it was completing](crash-destroys-upload.md)
 - [A crash killed the tasks with effects on healthy nodes](crash-kills-healthy-effects.md)
 - [A recovered reference to S3 ignores the client's credentials](credentials-of-later-client.md)
 - [A durable binding without data kept clients from attaching](dangling-durable-binding.md)
@@ -91,6 +92,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [`dask.delayed` lost writes and changed values on the nodes](delayed-default-scheduler.md)
 - [A delayed drop of a saved array left its successor unsaved](delayed-drop-of-saved-array.md)
 - [A delete marker could hide a chunk of an update](delete-marker-hides-upload.md)
+- [A publication hung in the deletion of its manifests](deletion-batch-outlasts-timeout.md)
 - [Leases of a deposed leader outlived the fence](deposed-leader-grants-leases.md)
 - [A subprocess in its own session outlived its task](detached-subprocess.md)
 - [Details of exceptions, output and fault queries](details-of-faults.md)
@@ -550,6 +552,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Every repetition of a broadcast was uploaded](upload-of-broadcast.md)
 - [The new validators raised after an append, and flooded a small server](validators-misjudged-appends-and-flooded-servers.md)
 - [Two statistics of a constant series were rounded](variance-of-constant-series.md)
+- [The versions of a large archive filled the catalog (partly open)](versions-fill-the-catalog.md)
 - [fault.arrays and recovery returned the wrong views](views-of-fault-arrays.md)
 - [A cluster on the snapshot of a volume deleted the scratch of its original](volume-snapshot-deletes-scratch.md)
 - [An epoch without a crash repeated side effects](voluntary-epochs-repeat-effects.md)
