@@ -46,6 +46,7 @@ Neither Amazon's S3 nor separate machines were measured.
 With 16 ranges, 466 machines still waited 7 to 9 s. That store needs about 7 ms per directory, one after another, so a range of 750 keys takes 10 s whatever the load.
 Narrow ranges need exact boundaries, or each overlaps the next by most of a page. The name at any index of the sorted chunk grid is now computed, and `MaxKeys` ends the
 last page of a range with the first key of the next. The first pages are short, which bounds the overlap in a sparse array. There are up to 128 ranges, from 1,000 files on.
+The arrays of a dataset share 512, with at least 16 each: an empty template would otherwise need 128 requests per variable.
 A write lists its own objects and the replaced ones in ranges too. A handler parses the objects of a page in place of botocore, which takes 35 µs of the client's CPU per key
 instead of 75 on a loaded machine.
 

@@ -150,6 +150,11 @@ def test_ranges_of_a_complete_array_list_each_key_about_once(url, options, monke
     assert len(ranges.boundaries) >= 3 and sum(page_lengths) < 1.04 * len(names)
 
 
+@pytest.mark.parametrize(("array_count", "range_count"), [(4, 128), (8, 64), (200, 16)])
+def test_arrays_of_a_dataset_share_their_ranges(array_count, range_count):
+    assert len(key_ranges.split_chunk_grid("{}", [10**12], array_count).boundaries) + 1 == range_count
+
+
 def test_listed_objects_equal_those_of_botocore(url, options):
     file_system = s3fs.S3FileSystem(**options)
     file_system.pipe(

@@ -9,6 +9,8 @@ MIN_SPLIT_KEY_COUNT = MAX_PAGE_LENGTH
 """Fewer keys are listed with one request, which can begin before the metadata of their array is known."""
 
 _MAX_RANGE_COUNT = 128
+_DATASET_RANGE_COUNT, _MIN_RANGE_LIMIT = 512, 16
+"""The arrays of a dataset share the first, because even an empty range costs a request."""
 _FIRST_PAGE_LENGTHS = (100, 400)
 """They bound the keys that several ranges list, if most of the expected ones are absent."""
 _EXTRA_KEY_COUNT = 3
@@ -30,20 +32,23 @@ class KeyRanges(NamedTuple):
             remaining_count -= length
 
 
-def _split_keys(key_count: int, get_name: Callable[[int], str]) -> KeyRanges:
+def _split_keys(key_count: int, get_name: Callable[[int], str], range_limit: int) -> KeyRanges:
     """get_name returns the name at an index of the sorted names."""
     if key_count < MIN_SPLIT_KEY_COUNT:
         return KeyRanges()
-    length = max(_FIRST_PAGE_LENGTHS[0] - _EXTRA_KEY_COUNT, -(-key_count // _MAX_RANGE_COUNT))
+    length = max(_FIRST_PAGE_LENGTHS[0] - _EXTRA_KEY_COUNT, -(-key_count // range_limit))
     return KeyRanges([get_name(index - 1) for index in range(length, key_count, length)], length)
 
 
 def split_names(names: Collection[str]) -> KeyRanges:
-    return _split_keys(len(names), sorted(names).__getitem__)
+    return _split_keys(len(names), sorted(names).__getitem__, _MAX_RANGE_COUNT)
 
 
-def split_chunk_grid(key_format: str, counts: Sequence[int]) -> KeyRanges:
-    """Like split_names for all keys of a grid of chunks, without creating them."""
+def split_chunk_grid(key_format: str, counts: Sequence[int], array_count: int = 1) -> KeyRanges:
+    """Like split_names for all keys of a grid of chunks, without creating them.
+
+    array_count is the number of arrays that are listed together.
+    """
 
     def get_name(index: int) -> str:
         position = []
@@ -52,7 +57,8 @@ def split_chunk_grid(key_format: str, counts: Sequence[int]) -> KeyRanges:
             position.append(_find_decimal(rank, count))
         return key_format.format(*reversed(position))
 
-    return _split_keys(prod(counts), get_name)
+    range_limit = min(_MAX_RANGE_COUNT, max(_MIN_RANGE_LIMIT, _DATASET_RANGE_COUNT // array_count))
+    return _split_keys(prod(counts), get_name, range_limit)
 
 
 def _find_decimal(rank: int, count: int) -> int:

@@ -355,7 +355,9 @@ def take_object_snapshot(
         pins = None if all(url.startswith("file://") for url in urls) else Pins(f"{path}/")
         return ObjectSnapshot(client, prefix, path, None, concurrency, metadata_name, identity, pins=pins)
     objects: dict[str, ObjectInfo] = {}
-    key_ranges = split_chunk_grid(layout.key_format, count_cells(layout.shape, layout.file_shape))
+    key_ranges = split_chunk_grid(
+        layout.key_format, count_cells(layout.shape, layout.file_shape), array_count
+    )
     if listing and key_ranges.boundaries and client.has_range_listings:
         listing.discard_objects()
     with suppress(NotImplementedError, PermissionError):
