@@ -94,7 +94,9 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [When to run ahead, and how far](decisions/runahead.md)
 - [Requests to S3, and scratch on it](decisions/s3-transfers.md)
 - [Copying a block between two nodes of one host](decisions/same-host-copy.md)
+- [Executors share the processes that reach scratch in a bucket](decisions/scratch-relays.md)
 - [Shuffles and large results go through scratch](decisions/scratch.md)
+- [The first level of a shuffle into scratch stays in memory](decisions/shuffle-exchange.md)
 - [Setup functions](decisions/setup-functions.md)
 - [Finer shards, unequal nodes and drains](decisions/shard-layers.md)
 - [Reductions of one array in scratch share a pass](decisions/shared-scans.md)

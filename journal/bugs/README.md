@@ -31,6 +31,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [An unchanged archive behind a cache raised `SourceChangedError`](cached-archive-false-change.md)
 - [A returned closure cannot take a cached helper with it (open)](cached-helper-of-returned-closure.md)
 - [A cached NetCDF URL was stale, and a cached mapper could not be opened](cached-netcdf-url-was-stale.md)
+- [A launch that wrote scratch did not read the cache](cached-input-of-scratch.md)
 - [A function's result that fits was only cached](cached-result-counts-as-committed.md)
 - [Reading `simplecache::s3://` raised an event-loop error](cached-url-event-loop.md)
 - [An engine that caches its open file in globals read another file](caches-of-user-engines.md)

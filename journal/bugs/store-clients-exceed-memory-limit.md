@@ -8,7 +8,7 @@
 - **Later:** Once the first level of a shuffle stayed in the arena, that node held 260 to 276 MiB even without a bucket. Unconfined executors that write files had no
   share either, and now take 32 MB each from the arena (225 MiB). A further writer of scratch must leave half of the arena (239 to 246 MiB with a bucket, in six runs).
   Counting only its 32 MB left 257 to 260 MiB, because it starts while the arena is empty.
-- **Open:** One process of each kind always starts. With the archive and scratch in a bucket, that node held 303 MiB, because without a disk its arena cannot evict.
+- **Open:** Readers and writers of scratch now [share relays](../decisions/scratch-relays.md), but one process of each kind always starts. With the archive and scratch in a bucket, that node held 258 MiB (303 before), because without a disk its arena cannot evict.
 - **Failed attempts:** None was built. Measuring the processes comes too late, because the first tasks start in all slots at once. A smaller capacity for
   every cluster would refuse programs that use no bucket. Importing s3fs before the fork saves only a third.
 - **Cost:** Below about 340 MB of `memory_limit` per executor, fewer executors talk to the store at once.

@@ -72,6 +72,7 @@ No chunk is copied on S3: the client confirms and completes one upload per chunk
 
 The child is forked after the setup functions and before the confinement, and only for a task that reads such scratch. It receives
 compressed pages into 16 MB of shared memory. Its death ends the executor, which is a crash and not an error of the task.
+[Relays of the node](scratch-relays.md) have since replaced it.
 
 ## Each change's gain
 

@@ -45,6 +45,21 @@ The fast one finds only the mask, and saves as much copying and hashing as it co
 500 MB/s. Sizes vary, so an object begins with a table of its pages, of which a process caches 4 MB. Fixed offsets with holes would
 need no table, but an object store would receive the holes.
 
+**On an object store, pages are large and faces are stored once.** Ratio, and seconds per GB to encode and decode, for smoothed anomalies with 43% land:
+
+| Blosc with a byte shuffle | Page | Size | Encode | Decode |
+| --- | --- | --- | --- | --- |
+| LZ4 | Any | 0.465 | 0.56 | 0.22 |
+| LZ4 with a bit shuffle | 64 KB | 0.448 | 0.68 | 0.46 |
+| Zstandard 1 | 64 KB | 0.415 | 2.0 | 1.1 |
+| Zstandard 1, in one block | 256 KB | 0.397 | 1.5 | 0.73 |
+| **Zstandard 1, in one block** | 512 KB | 0.370 | 1.2 | 0.42 |
+
+Zstandard was first rejected on the figures of small pages. It has one code table per 128 KB, so only in a large page does each byte of a float get its own, and the
+random bytes are skipped. It saves 9% to 20% of the bytes, and is used below 150 MB/s per writer. With the store on the same cores it gained no time, and took 7% more CPU time.
+The faces of a tile of 24 by 24 added 17% to each write. An object with one tile now stores its interior and its faces, and a reader joins them. Reading one map of such an
+array then takes up to five requests and about 400 KB per tile, instead of one and 30 KB. Together the two lowered the bytes of the stencil's result from 0.62 to 0.42 of the data.
+
 **Writers have their own slots.** In an ordinary slot, a writer left its core idle during `fsync` or an upload, and the change to the
 unconfined executor released the confined one's heap after every block. No other task starts while a writer waits for a slot.
 Syncing in a later stage was rejected on paper: a node that dies before it leaves an object that has a name and no bytes.
