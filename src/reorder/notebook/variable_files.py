@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct, msgpack
 
-from reorder.primitives.expressions import Expression
+from reorder.primitives.expressions import Expression, Reference
 from reorder.primitives.payload import IndexPayload, Payload
 from reorder.primitives.remote import PrivatePayload
 from reorder.protocol.version import Version
@@ -53,6 +53,8 @@ def compute_fingerprint(expression: Expression) -> bytes:
 def _describe_node(node: Any) -> Any:
     if isinstance(node, Version):
         return node.serial  # Its id changes with each dispatch.
+    if type(node) is Reference:  # Saved labels have fingerprints without file_chunks, which changes no value.
+        return "Reference", (node.shape, node.dtype_code, node.reference_index)
     if type(node) is IndexPayload:
         return node.data
     if isinstance(node, Payload):
