@@ -132,6 +132,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [The executor's cost per task and per tile](measurements/executor-costs.md)
 - [Figures of earlier releases](measurements/figures-of-earlier-releases.md)
 - [The counts of full size](measurements/full-size-counts.md)
+- [Analyses of 35,000 and 350,000 maps](measurements/map-counts.md)
 - [A second search for wrong values](measurements/further-cases.md)
 - [The main job on 32 cores](measurements/main-job-on-32-cores.md)
 - [The main job on two hosts: roofline and remaining distance](measurements/main-job-on-two-hosts.md)
