@@ -140,10 +140,11 @@ def test_failed_assignment_that_does_not_fit_changes_nothing(shared_cluster, key
     ids=["out", "two_operands"],
 )
 def test_loop_of_scipy_ufuncs_takes_at_most_quadratic_work(shared_cluster, update):
-    line_count, expected = 14, np.abs(VALUES) % 1
-    with connect_with_capacity(shared_cluster, 1.4, runahead=False) as client:
-        array = ro.asarray(expected, chunks=(1, 20, 24)).persist()
+    # Each line stores its kernel, which takes kilobytes, depending on the state of this process.
+    line_count, expected = 14, np.tile(np.abs(VALUES) % 1, (1, 4, 4))
+    with connect_with_capacity(shared_cluster, 1.4 * 16, runahead=False) as client:
+        array = ro.asarray(expected, chunks=(1, -1, -1)).persist()
         for _ in range(line_count):
             array, expected = update(array), update(expected)
         np.testing.assert_array_equal(array, expected)
-        assert count_recomputed_tiles(client) <= len(VALUES) * line_count**2
+        assert 0 < count_recomputed_tiles(client) <= len(VALUES) * line_count**2
