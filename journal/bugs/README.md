@@ -351,6 +351,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [One assigned key of an encoding passed on the precision of the input](precision-of-mapped-input.md)
 - [Shards returned to a node whose overflow file had failed](probe-ignores-overflow-file.md)
 - [A program's own fsspec file system could not be read](protocol-registered-twice.md)
+- [A publish after another cluster's checkpoint was never written](publish-does-not-supersede.md)
 - [Published objects needed the classes of their metadata](published-metadata-after-upgrade.md)
 - [Publishing computed results filled the catalog, and rolled back earlier launches](published-numpy-variables.md)
 - [A `qmc` engine in an item of `ro.map` repeated its points](quasi-random-engine-in-item.md)

@@ -13,5 +13,5 @@
   because that blocked only the nodes.
 - **Rejected:** Listing the store in each `publish`, which would wait for a hung store. Retrying for minutes after the owner's death: the next cluster may have resumed and superseded the values by then.
 - **Remains:** Values that the store refuses to the end are still gone. The change is that the user is told.
-- **Cost:** If two clusters share a URL against the advice, a `publish` that writes nothing cannot supersede an unseen checkpoint. The cluster warns, and needs one more `publish`. Each checkpoint takes one more request, and a slow one three every 2 s.
+- **Cost:** A `publish` [lists the manifests](publish-does-not-supersede.md). Each checkpoint takes one more request, and a slow one three every 2 s.
 - **Tests:** `tests/integration/test_checkpoint_stores.py`, `tests/integration/stores/test_final_checkpoint_probe.py`.

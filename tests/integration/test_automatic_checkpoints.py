@@ -14,6 +14,7 @@ import pytest
 import xarray as xr
 
 import reorder as ro
+from reorder.files.checkpoints import cluster_records
 from reorder.files.checkpoints.catalog import read_catalog, read_manifest
 from reorder.files.checkpoints.writing import CheckpointWrite
 from reorder.files.object_store.block_store import open_block_store
@@ -399,6 +400,22 @@ def test_earlier_publication_does_not_supersede_the_checkpoint_of_another_cluste
             assert int(ro.restore(tmp_path)["x"][0]) == 3
             client.publish("x", ro.full(3, 4))
             wait_until(lambda: int(ro.restore(tmp_path)["x"][0]) == 4)
+
+
+@pytest.mark.long
+def test_publication_without_a_write_supersedes_the_checkpoint_of_another_cluster(tmp_path, monkeypatch):
+    monkeypatch.setattr(automatic_checkpoints, "CATALOG_TIMEOUT", 120)
+    with connect_to_new_cluster(tmp_path, nodes=1) as client:
+        client.publish("x", ro.full(3, 1))
+        with connect_to_new_cluster(tmp_path, nodes=1) as other:
+            other.publish("x", ro.full(3, 2))
+        client.publish("x", ro.full(3, 3))
+        assert int(ro.restore(tmp_path)["x"][0]) == 2
+        series = client._checkpointer.series
+        stored_record = cluster_records.read_cluster_record(series.store, series.cluster_id)
+        assert stored_record.superseded_number == 2
+    with connect_to_new_cluster(tmp_path, nodes=1) as client:
+        assert int(client.get_published("x")[0]) == 3
 
 
 def test_damaged_resumed_array_does_not_prevent_the_checkpoints_of_other_names(tmp_path, caplog, monkeypatch):

@@ -34,9 +34,9 @@ def test_verify_does_not_report_a_checkpoint_that_was_pruned_meanwhile(client, t
 def test_prune_keeps_a_checkpoint_that_its_suspended_listing_has_missed(client, tmp_path, monkeypatch):
     for step in range(3):
         client.checkpoint(tmp_path, {"step": step})
-    list_numbers, listings = catalog._list_manifest_numbers, [[1, 3]]
+    list_numbers, listings = catalog.list_manifest_numbers, [[1, 3]]
     monkeypatch.setattr(
-        catalog, "_list_manifest_numbers", lambda store: listings.pop() if listings else list_numbers(store)
+        catalog, "list_manifest_numbers", lambda store: listings.pop() if listings else list_numbers(store)
     )
     (tmp_path / "reserve").touch()
     assert prune_checkpoints(open_block_store(tmp_path), 2).kept_numbers == [2, 3]

@@ -60,6 +60,8 @@ FAILURE_TIMEOUT = 30.0
 STORE_TIMEOUT = 60.0
 FINAL_STORE_TIMEOUT = 300.0
 """A write is abandoned if the store answers no request for this many seconds."""
+CATALOG_TIMEOUT = 2.0
+"""publish waits this long to learn which checkpoint it follows. The requests then continue in a thread."""
 FINAL_ATTEMPT_COUNT = 3
 FINAL_RETRY_SECONDS = 1.0
 DURABLE_DIRECTORY = "durable"
@@ -90,6 +92,7 @@ class Checkpointer:
         self._raised_digests: set[str] = set()
         self._write_lock = threading.RLock()
         """Never acquired under the session's lock."""
+        self._catalog_read: BackgroundWrite[None] | None = None
         self._is_ending = False
         """A thread waits for the last write, so the one in progress may interrupt the program too."""
         self._is_closed = threading.Event()
@@ -171,11 +174,19 @@ class Checkpointer:
             yield
             with series.record_publication():
                 self._write_publication(name)
+            self._supersede_latest()
         except BaseException:
             if was_saved:
                 digests = list_published_names(self._session, self._names).digests
                 series.unacknowledged_digests[name] = digests.get(name, "")
             raise
+
+    def _supersede_latest(self) -> None:
+        """A store that fails or hangs is reported by the next write, and delays only one publish."""
+        if self._catalog_read is None or self._catalog_read.has_finished.is_set():
+            with suppress(RuntimeError):  # An exiting interpreter cannot start a thread.
+                self._catalog_read = BackgroundWrite(lambda _: self.series.supersede_latest())
+                self._catalog_read.has_finished.wait(CATALOG_TIMEOUT)
 
     def _write_publication(self, name: str) -> None:
         """Raise if returning could lose more work than the interval allows."""
@@ -264,6 +275,8 @@ class Checkpointer:
         def is_saved() -> bool:
             return not self.series.list_changed_names(self._fetch_names())
 
+        if self._catalog_read is not None:
+            self._catalog_read.has_finished.wait(CATALOG_TIMEOUT)
         if checks_store and is_saved():
             with suppress(OSError):  # A store that cannot be read now may still have them.
                 self._call_store(lambda: self.series.refresh_record(read_catalog(self.store)))

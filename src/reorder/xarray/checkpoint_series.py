@@ -31,6 +31,8 @@ from reorder.files.checkpoints.catalog import (
     Manifest,
     find_automatic_number,
     get_manifest_key,
+    list_manifest_numbers,
+    read_catalog,
     read_manifest,
 )
 from reorder.files.checkpoints.client_writing import FileReferenceError
@@ -154,6 +156,8 @@ class CheckpointSeries:
         self._observed_number = 0
         """The latest automatic checkpoint that this process has seen."""
         self._active_publications: list[object] = []
+        self._examined_numbers: list[int] = []
+        """The manifests that supersede_latest has last listed."""
         self.unacknowledged_digests = dict(record.unacknowledged_digests)
         self.attachment_number = 0
         """The latest checkpoint when this driver attached. It can have a later cut only after a rollback."""
@@ -171,6 +175,18 @@ class CheckpointSeries:
             yield
         finally:
             self._active_publications.remove(token)
+
+    def supersede_latest(self) -> None:
+        """Call this in a publish, which follows the latest checkpoint even if it writes none."""
+        if (numbers := list_manifest_numbers(self.store)) == self._examined_numbers:
+            return
+        number = find_automatic_number(self.store, read_catalog(self.store)) or 0
+        if number > self.record.number:
+            with self._record_lock:
+                self._observed_number = max(self._observed_number, number)
+                self.superseded_number = max(self.superseded_number, number)
+            self.save_record()  # The standby writes the names of a client that is killed.
+        self._examined_numbers = numbers
 
     def _observe_checkpoint(self, number: int) -> None:
         with self._record_lock:

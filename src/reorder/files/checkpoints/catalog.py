@@ -128,7 +128,7 @@ class Catalog:
         return max(self.stored_numbers, default=0) + 1
 
 
-def _list_manifest_numbers(store: BlockStore) -> list[int]:
+def list_manifest_numbers(store: BlockStore) -> list[int]:
     return sorted(
         int(match[1]) for name in store.list_names() if (match := _MANIFEST_PATTERN.fullmatch(name))
     )
@@ -144,10 +144,10 @@ def list_abandoned_manifests(store: BlockStore, number: int) -> list[str]:
 
 def read_catalog(store: BlockStore) -> Catalog:
     """A listing is not atomic and a prune deletes manifests, so two listings have to agree."""
-    numbers = _list_manifest_numbers(store)
+    numbers = list_manifest_numbers(store)
     while True:
         catalog = _interpret_manifests(store, numbers)
-        if (numbers := _list_manifest_numbers(store)) == catalog.stored_numbers:
+        if (numbers := list_manifest_numbers(store)) == catalog.stored_numbers:
             return catalog
 
 
