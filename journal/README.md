@@ -186,6 +186,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [The scale test of release 0.5](measurements/scale-test-of-release-0.5.md)
 - [Running on 600 and 1,000 machines](measurements/scale.md)
 - [The main job through scratch](measurements/scratch.md)
+- [The speed of scratch after each function's result is stored](measurements/speed-of-scratch.md)
 - [The main job on 16 and on 600 machines](measurements/separate-machines.md)
 - [Three simulator seeds that the checker misjudged](measurements/simulator-checks-of-the-snapshot.md)
 - [Spilling the main job](measurements/spilling.md)

@@ -56,7 +56,7 @@ need no table, but an object store would receive the holes.
 | **Zstandard 1, in one block** | 512 KB | 0.370 | 1.2 | 0.42 |
 
 Zstandard was first rejected on the figures of small pages. It has one code table per 128 KB, so only in a large page does each byte of a float get its own, and the
-random bytes are skipped. It saves 9% to 20% of the bytes, and is used below 150 MB/s per writer. With the store on the same cores it gained no time, and took 7% more CPU time.
+random bytes are skipped. It saves 9% to 20% of the bytes, and is used below 150 MB/s per writer. With the store on the same cores it gained no time, and took 10% more CPU time.
 The faces of a tile of 24 by 24 added 17% to each write. An object with one tile now stores its interior and its faces, and a reader joins them. Reading one map of such an
 array then takes up to five requests and about 400 KB per tile, instead of one and 30 KB. Together the two lowered the bytes of the stencil's result from 0.62 to 0.42 of the data.
 

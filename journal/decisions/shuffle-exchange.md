@@ -26,7 +26,7 @@ for the writers of the last but one, so reads overlap with writes. In the order 
 
 **A cost model chooses among the plain plan and the exchange with each number of levels.** A level costs three reads, an exchange one, and a request as much as
 the least range. A result is assumed to get six requests per fragment, and a temporary two. A shuffle with one level never has an exchange.
-For the 16 machines it plans two levels instead of three, and about half the fragments.
+For the 16 machines it plans two levels instead of three, and fewer fragments.
 
 **A slab has a fifth of the budget.** With a third, the job up to the stencil took 45 s instead of 50 in single runs, and 49 s without an exchange.
 But the driver does not know the memory of the stores' clients, and two such slabs beside them exceed a node of 778 MB by arithmetic.

@@ -23,4 +23,4 @@ Without scratch the times overlap, but up to nine times the bytes cross between 
 - At a memory of 3, results that the cache held now go to scratch, and the first function decodes the archive a second time, because a launch that writes scratch does not read the cache.
 - At 0.5, the stencil and the filters are no longer forwarded into one pass unless they are proved to be pure, so two more arrays are written and read.
 
-Two ways to regain that are untried: a plan with the cache for launches that write scratch, and admitting a launch by the bytes that it frees, which would spare the commit of each result in a loop.
+The second decoding has [since been removed](speed-of-scratch.md). Another way to regain time is admitting a launch by the bytes that it frees, which would spare the commit of each result in a loop.
