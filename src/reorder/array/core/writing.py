@@ -43,10 +43,12 @@ from reorder.primitives.contexts import contextmanager
 from reorder.primitives.expressions import (
     Expression,
     Overlay,
+    Source,
     Stored,
     get_nbytes,
-    get_versions,
+    get_node_types,
     has_source,
+    iterate_nodes,
     make_map,
 )
 from reorder.primitives.remote import has_missing_source
@@ -244,13 +246,26 @@ def _store_whole_array(launch: Launch, result: Expression, tiles: Grid) -> Expre
     return store_expression(launch, result, tiles)
 
 
+def reads_user_file(expression: Expression) -> bool:
+    return any(type(node) is Source and not node.scratch_name for node in iterate_nodes(expression))
+
+
+def _has_only_stored_data(expression: Expression) -> bool:
+    """Return whether expression reads the nodes or scratch, and no file. It may be streamed like one."""
+    return not get_node_types(expression).isdisjoint((Stored, Source)) and not reads_user_file(expression)
+
+
 def prepare_patch(launch: Launch, target: Array, patch: Expression, tiles: Grid) -> Expression:
     """Return the form in which target keeps patch. Whatever can fail in it runs in launch."""
     policy, nbytes, current = get_policy(launch), get_nbytes(patch), target.register.get_value().expression
     # A write to a stored array raises the read errors of its value.
     must_read_source = has_source(patch) and (
         _prefers_patches.get()
-        or (not has_source(current) and bool(get_versions(current)) and policy.should_store_result(nbytes))
+        or (
+            (not has_source(current) or reads_user_file(patch))
+            and policy.should_store_result(nbytes)
+            and _has_only_stored_data(current)
+        )
     )
     deferred = None if must_read_source else defer_expression(launch, patch)
     if deferred is not None and not (policy.should_store_patch(deferred) and policy.can_store(nbytes)):
