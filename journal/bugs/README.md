@@ -14,6 +14,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Calls read an array outside the lock](array-read-outside-the-lock.md)
 - [A `numpy.dtype` that a program assigns to an encoding counts as inherited (open)](assigned-dtype-counts-as-inherited.md)
 - [A durable array stayed unreadable after a lost value was assigned to it](assigned-lost-value.md)
+- [Values that were assigned to a large array were lost with their file](assigned-values-stay-lazy.md)
 - [An assignment to shape corrupted the array](assignment-to-shape.md)
 - [An assignment to the result of `to_numpy()` does not change the variable](assignment-to-to-numpy.md)
 - [A committed assignment to an array of an unlisted store could not be recovered](assignment-to-unlisted-store.md)

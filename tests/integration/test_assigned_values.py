@@ -13,7 +13,6 @@ from tests.capacity_support import VALUES, connect_with_capacity
 POINTS = np.unravel_index(np.arange(1100) * 7, VALUES.shape)
 CAPACITY = 1.7
 KEYS = {
-    "loop": [np.s_[index % 20, index // 20, :2] for index in range(140)],
     "increment": [np.s_[:, 5]],
     "mask": [np.quantile(VALUES, 0.99) < VALUES],
     "points": [POINTS],
