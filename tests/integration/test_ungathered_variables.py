@@ -57,3 +57,11 @@ def test_extended_mask_is_not_gathered(small_gather_client, extend, dtype):
     actual = compute_without_limit(small_gather_client, extend(mask.chunk(time=2)))
     assert actual.dtype == dtype
     xr.testing.assert_identical(actual, extend(mask.astype(dtype)))
+
+
+def test_shifted_mask_combines_with_the_mask(client):
+    def find_repetitions(mask):
+        return mask & mask.shift(time=1).fillna(False)
+
+    mask = DATASET.tas > np.median(VALUES)
+    xr.testing.assert_equal(find_repetitions(mask.chunk(time=2)).compute(), find_repetitions(mask))

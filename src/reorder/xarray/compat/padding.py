@@ -1,7 +1,11 @@
-"""Pads distributed Booleans as float64. xarray would use Python objects, which only the client can hold."""
+"""Pads large distributed Booleans as float64. xarray uses Python objects, which only the client can hold.
+
+Smaller ones keep xarray's result, because `mask & mask.shift(time=1).fillna(False)` fails with floats.
+"""
 
 from typing import Any
 
+import numpy as np
 import xarray as xr
 from xarray.core.dtypes import NA
 
@@ -10,8 +14,13 @@ from reorder.xarray.compat.patching import Original, Patch
 
 
 def _promote_booleans(variable: Any, is_filled_with_nan: bool) -> Any:
-    if is_filled_with_nan and type(variable._data) is Array and variable.dtype == bool:
-        return variable._replace(data=variable.data.astype(float))
+    if (
+        is_filled_with_nan
+        and type(array := variable._data) is Array
+        and array.dtype == bool
+        and array.size * np.dtype(object).itemsize > array.session.max_gather_bytes
+    ):
+        return variable._replace(data=array.astype(float))
     return variable
 
 
@@ -26,8 +35,9 @@ def pad_variable(original: Original, variable: Any, *args: Any, **options: Any) 
     return original(_promote_booleans(variable, has_nan), *args, **options)
 
 
-def make_windows(original: Original, variable: Any, *args: Any, fill_value: Any = NA, **options: Any) -> Any:
-    return original(_promote_booleans(variable, fill_value is NA), *args, fill_value=fill_value, **options)
+def make_windows(original: Original, variable: Any, *args: Any, **options: Any) -> Any:
+    values = dict(zip(("dim", "window", "window_dim", "center", "fill_value"), args, strict=False), **options)
+    return original(_promote_booleans(variable, values.get("fill_value", NA) is NA), *args, **options)
 
 
 PATCHES = [
