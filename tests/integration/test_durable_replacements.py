@@ -56,6 +56,29 @@ def test_durable_array_outlasts_a_replacement_whose_file_is_removed_before_the_s
         np.testing.assert_array_equal(old_state, VALUES + 1)
 
 
+@pytest.mark.long
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "x, y = ro.from_zarr(path) * 2, y + 1",
+        "loaded = ro.from_zarr(path) * 2; mask = y > 3; x = loaded; del loaded",
+        "x, y = x + 0, y + 0; x = ro.from_zarr(path) * 2",
+        "x = x + 0; x, y = ro.from_zarr(path) * 2, y + 1",
+    ],
+)
+def test_other_arrays_of_its_shape_do_not_free_the_replaced_array(cluster, tmp_path, statement):
+    zarr.create_array(path := tmp_path / "day", data=np.ones(VALUES.shape))
+    with ro.connect(cluster) as client:
+        variables = {"ro": ro, "path": path, "x": ro.asarray(VALUES), "y": ro.asarray(-VALUES)}
+        client.sync(durable=True)
+        exec(statement, variables)
+        _counter = ro.asarray(np.arange(3)).persist()
+        shutil.rmtree(path)
+        with pytest.warns(RuntimeWarning, match="recover_arrays"):
+            client.sync()
+        assert any(np.array_equal(array.compute(), VALUES) for array in client.recover_arrays().values())
+
+
 def test_recover_arrays_returns_the_replaced_array_without_a_sync(cluster, tmp_path):
     zarr.create_array(tmp_path / "day", data=np.ones(VALUES.shape))
     with ro.connect(cluster) as client:

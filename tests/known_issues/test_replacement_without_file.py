@@ -1,4 +1,4 @@
-"""A launch that lacks space frees a durable array before a sync has read its replacement."""
+"""A durable array is freed before a sync has read its replacement."""
 
 import shutil
 import warnings
@@ -26,3 +26,21 @@ def test_durable_array_outlasts_a_shortage_before_its_replacement_is_read(tmp_pa
         with warnings.catch_warnings(action="ignore", category=RuntimeWarning):
             client.sync()
         assert [array.size for array in client.recover_arrays().values()] == [element_count]
+
+
+@pytest.mark.long
+@parametrize_trigger("a new array of the same shape counts as the successor of an updated one")
+def test_updated_array_outlasts_a_replacement_beside_an_array_of_its_shape(tmp_path, has_trigger):
+    zarr.create_array(tmp_path / "day", data=np.ones(1000))
+    with ro.LocalCluster(1, "256MiB", executors_per_node=1) as cluster, ro.connect(cluster) as client:
+        state = ro.asarray(np.arange(1000.0))
+        client.sync(durable=True)
+        state = (state + 1).persist()
+        loaded = ro.from_zarr(tmp_path / "day") * 2
+        _weights = ro.asarray(np.arange(1000.0 if has_trigger else 500.0))
+        state = loaded
+        ro.asarray(np.arange(3)).persist()
+        shutil.rmtree(tmp_path / "day")
+        with warnings.catch_warnings(action="ignore", category=RuntimeWarning):
+            client.sync()
+        assert len(client.recover_arrays()) == 1

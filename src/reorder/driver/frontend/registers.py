@@ -96,10 +96,6 @@ class RegisterFile:
         registers = (reference() for reference in list(self._references.values()))
         return [register for register in registers if register is not None and register.value is not None]
 
-    def find_newest_register(self) -> Register | None:
-        registers = (reference() for reference in reversed(self._references.values()))
-        return next((item for item in registers if item is not None and item.value is not None), None)
-
     def plan_rollback(
         self, table: dict[str, Value], discard_reason: str
     ) -> tuple[list[Step], dict[str, Register], list[Register]]:

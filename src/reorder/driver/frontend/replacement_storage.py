@@ -56,8 +56,9 @@ class ReplacementStorage:
             *session.registers.get_released_keys(),
             *session.faults.get_unheld_keys(),
         }
-        # An array was dropped without a stored successor, so earlier guesses do not reduce the budget.
-        earlier_sizes, self._optional_sizes = self._optional_sizes, {}
+        earlier_sizes: dict[str, int] = {}
+        if queue.withheld_drops.lacks_successor:  # Earlier guesses then do not reduce the budget.
+            earlier_sizes, self._optional_sizes = self._optional_sizes, {}
         try:
             message = self.store_values(self.find_values(keys))
         finally:

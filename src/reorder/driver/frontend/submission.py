@@ -142,6 +142,7 @@ class LaunchQueue:
             if key in self.withheld_drops.keys:
                 self._log_drop(key)
         self.withheld_drops.keys.clear()
+        self.withheld_drops.lacks_successor = False
 
     def get_snapshot_keys(self) -> Container[str]:
         """Return the keys of the program's arrays that outlast it."""

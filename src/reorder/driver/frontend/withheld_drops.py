@@ -14,6 +14,8 @@ class WithheldDrops:
     def __init__(self, registers: RegisterFile) -> None:
         self._registers = registers
         self.keys: set[str] = set()
+        self.lacks_successor = False
+        """Some of keys have no new array of their shape that needs no file."""
         self._successor_shapes: dict[str, tuple[int, ...]] = {}
         """Of the arrays that need no file, and have replaced a synced one, as after `x = f(x)`."""
 
@@ -28,14 +30,22 @@ class WithheldDrops:
         }
         if not shapes:
             return
-        newest = self._registers.find_newest_register()
-        if (
-            newest
-            and (value := newest.get_value()).expression.shape in shapes.values()
-            and not reads_file(value)
-        ):
-            self._successor_shapes[newest.key] = value.expression.shape
-            shapes = {key: shape for key, shape in shapes.items() if shape != value.expression.shape}
-        registers = self._registers.get_registers() if shapes else []
-        if any(snapshot.is_new_reference(item.key, item.get_value()) for item in registers):
-            self.keys.update(shapes)
+        values = {item.key: item.get_value() for item in self._registers.get_registers()}
+        references = [value for key, value in values.items() if snapshot.is_new_reference(key, value)]
+        for shape in set(shapes.values()):
+            keys = [key for key in shapes if shapes[key] == shape]
+            successor_keys = [
+                key
+                for key, value in values.items()
+                if value.expression.shape == shape
+                and key not in self._successor_shapes
+                and snapshot.find_stored_shape(key) is None
+                and not reads_file(value)
+            ]
+            self._successor_shapes.update(dict.fromkeys(successor_keys, shape))
+            if references and len(successor_keys) < len(keys):
+                self.keys.update(keys)
+                self.lacks_successor = True
+            elif any(value.expression.shape == shape for value in references):
+                # Only the synced ones: a loop that adds an opened file would otherwise keep every step.
+                self.keys.update(key for key in keys if snapshot.find_stored_shape(key) is not None)
