@@ -254,7 +254,8 @@ def test_replacement_of_the_same_shape_that_does_not_fit_keeps_the_snapshot(tmp_
         with pytest.raises(ro.ClusterMemoryError, match="previous durable snapshot"):
             client.sync()
         superseded = client.session.inspect_core(lambda core: list(core.tables.snapshot.superseded.values()))
-        assert [value.expression.dtype for value in superseded if value.versions] == [np.dtype(int)]
+        dtypes = sorted((bool(value.versions), value.expression.dtype) for value in superseded)
+        assert dtypes == [(False, np.dtype(complex)), (True, np.dtype(int))]
 
 
 @pytest.mark.parametrize("is_other_dropped", [False, True])

@@ -80,9 +80,8 @@ def test_data_lost_error_names_the_line_the_slices_and_the_hosts(is_restarted):
         lost_blocks = [
             block for block in range(32) if {*view.get_block_shard(version, block).holders} == {0, 1}
         ]
-        for index in range(
-            3
-        ):  # The leader then sees both deaths together, and starts no repair between them.
+        # The leader then sees both deaths together, and starts no repair between them.
+        for index in range(3):
             cluster.pause_coordinator(index)
         cluster.launcher.kill_servers(["node-0", "node-1"])
         for index in range(3):

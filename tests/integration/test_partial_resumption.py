@@ -32,21 +32,24 @@ def interrupt_before_record(patch):
 
 
 @pytest.mark.long
+@pytest.mark.parametrize("is_restarted", [False, True])
 @pytest.mark.parametrize("inject_interrupt", [interrupt_after_commit, interrupt_before_record])
 def test_interrupted_resumption_does_not_supersede_a_later_checkpoint(
-    tmp_path, monkeypatch, inject_interrupt
+    tmp_path, monkeypatch, inject_interrupt, is_restarted
 ):
     url = tmp_path / "checkpoint"
     with connect_to_new_cluster(url, nodes=1) as client:
         client.publish("counts", ro.arange(3))
         client.publish("obsolete", xr.DataArray(np.ones(100_000)))
-    with start_cluster(url, nodes=1) as cluster:
+    with start_cluster(url, nodes=1, data_directory=tmp_path / "data") as cluster:
         with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
             inject_interrupt(patch)
             ro.connect(cluster)
         with connect_to_new_cluster(url, nodes=1) as client:
             client.publish("counts", client.get_published("counts") + 100)
             client.unpublish("obsolete")
+        if is_restarted:
+            cluster.restart()
         with ro.connect(cluster) as client:
             assert client.get_published("counts").compute().tolist() == [100, 101, 102]
             client.publish("step", ro.arange(1))

@@ -75,6 +75,22 @@ def test_task_does_not_visit_the_patches_of_other_maps(small_client, tmp_path, s
     assert count_task_calls(600) <= 2 * count_task_calls(60)
 
 
+def test_reads_of_a_dispatched_stage_do_not_visit_other_patches(shared_cluster, tmp_path, stages):
+    """A node calls get_block_reads for each task."""
+
+    def count_task_calls(patch_count):
+        maps = open_maps(tmp_path / str(patch_count), (400, *MAP_SHAPE)).data
+        for index in range(patch_count):
+            maps[-1 - 2 * index] = climatology
+        maps.map_blocks(lambda tile: tile.max(axis=(1, 2)), drop_axis=(1, 2), dtype=float)
+        stages[-1].get_block_reads(0)  # This fills the caches.
+        return count_calls(lambda: stages[-1].get_block_reads(0))
+
+    with connect_with_capacity(shared_cluster, 4, runahead=False):
+        climatology = ro.asarray(np.zeros(MAP_SHAPE)).persist()
+        assert count_task_calls(160) <= 4 * count_task_calls(10)
+
+
 @pytest.mark.parametrize("repair", REPAIRS)
 def test_many_repaired_chunks_are_not_read(small_client, tmp_path, repair):
     maps, expected = open_maps(tmp_path, (40_000, *MAP_SHAPE)).data, np.ones((800, *MAP_SHAPE))
@@ -188,7 +204,7 @@ def test_launch_in_slabs_has_the_indices_of_its_selection_once(shared_cluster, t
         selection = ro.from_zarr(tmp_path / "maps")[indices]
         result = selection.map_blocks(np.negative, dtype=float)
         nbytes = sum(len(encode_with_digests(item.operands, {})) for item in stages)
-        assert len(stages) > 4 and nbytes <= 2 * indices.nbytes + 1000 * len(stages)
+        assert len(stages) > 4 and nbytes <= 2 * indices.nbytes + 300 * len(stages)
         np.testing.assert_array_equal(result[:, 0].compute(), -values[indices, 0])
         np.testing.assert_array_equal(selection[:, 0].compute(), values[indices, 0])
 

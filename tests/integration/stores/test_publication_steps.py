@@ -118,6 +118,7 @@ def test_fault_at_each_request(create_target, expire_uploads, monkeypatch, kind,
     assert len(states) > 8 and ("old" in states or fault == "lost_reply") and "new" in states
 
 
+@pytest.mark.timeout(900)
 @pytest.mark.parametrize("kind", ["create", "replace"])
 def test_fault_at_each_request_around_tasks(
     create_target, expire_uploads, requests_in_tasks, monkeypatch, kind

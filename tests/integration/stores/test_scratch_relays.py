@@ -81,7 +81,8 @@ def test_relay_that_dies_during_a_write_changes_no_value(series, cluster):
         for pid in cluster.node_pids:
             killed.extend(item for item in psutil.Process(pid).children() if is_relay(item))
         for relay in killed:
-            relay.kill()
+            with suppress(psutil.NoSuchProcess):  # A relay of the previous client may be exiting.
+                relay.kill()
 
     def is_relay(process):
         with suppress(psutil.NoSuchProcess):
