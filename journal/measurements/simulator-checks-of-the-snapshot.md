@@ -8,6 +8,7 @@ A run of 1,600 seeds in each named scenario failed three seeds after the [durabl
 | 52 of `changing_sources` | A writer skipped an array whose source had changed, which is its rule, made a further launch, and was interrupted | It had taken the fault that the writer handled for the cause of the interrupt. It now ignores that fault, as it does without an interrupt, unless it is the interrupt's `__cause__` |
 
 No limit, timing, workload or seed changed. The three seeds are in `tests/simulation/test_regression_seeds.py`.
+Seed 1516 no longer reaches a loss, since the protocol changed. With the exemption disabled, seed 1152 still fails, and a search found no second one.
 
 ## Review
 

@@ -16,7 +16,7 @@ from tests.simulation.system import run_seed
         pytest.param(1267, "resumed_launches", "launches_fused", id="two-nonces-in-one-chain"),
         pytest.param(519, "lost_blocks", "recoveries", id="shutdown-of-an-earlier-incarnation"),
         pytest.param(1152, "returning_nodes", "DataLostError", id="loss-after-a-reported-stale-snapshot"),
-        pytest.param(1516, "returning_nodes", "DataLostError", id="loss-after-two-failed-durable-syncs"),
+        pytest.param(1516, "returning_nodes", "recoveries", id="returning-nodes-with-durable-syncs"),
         pytest.param(52, "changing_sources", "KeyboardInterrupt", id="interrupt-after-a-handled-fault"),
         pytest.param(931, "stale_snapshots", "DataLostError", id="second-recovery-of-one-snapshot"),
         pytest.param(501070, None, "ValueError", id="region-of-a-mirrored-formula"),
