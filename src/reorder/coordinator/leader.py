@@ -237,6 +237,7 @@ class Leader:
                 self._repair.is_stalled(self._now),
                 self._handover.health.requests_probe(peer),
                 self._handover.effect_pause.number,
+                self._membership.count_waiting_bytes(self._now) if peer == self._record.driver else 0,
             ),
         )
 

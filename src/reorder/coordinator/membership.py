@@ -348,6 +348,14 @@ class Membership:
         self._verified_addresses.add(member.address)
         self._debounce(JOIN_DEBOUNCE, now)
 
+    def count_waiting_bytes(self, now: float) -> int:
+        """Return the storage of the candidates that repeated evictions keep from joining."""
+        return sum(
+            member.memory_bytes + member.disk_bytes
+            for member in self._candidates.values()
+            if self._evictions.is_delayed(member.node_id, now)
+        )
+
     def _is_return_premature(self, member: Member, now: float) -> bool:
         """Heartbeats queue behind array data on a slow link, and would do so again if member got shards."""
         if self._evictions.is_delayed(member.node_id, now):

@@ -199,6 +199,10 @@ class Channel:
         return self._core.fatal_error
 
     @property
+    def waiting_storage_bytes(self) -> int:
+        return self._core.link.waiting_storage_bytes
+
+    @property
     def seconds_without_quorum(self) -> float:
         return self._core.recovery.seconds_without_quorum
 

@@ -72,6 +72,8 @@ class LeaderContact(ControlMessage):
     """The node should measure its speed, and report it in its metrics."""
     effect_pause_number: int = 0
     """Unless it is 0, the driver should start no launch with side effects, because an epoch is planned."""
+    waiting_storage_bytes: int = 0
+    """For the driver: the memory and disk of the nodes that wait after repeated evictions."""
 
 
 class NotLeader(ControlMessage):
@@ -166,7 +168,7 @@ class DriverHeartbeat(Heartbeat):
     pins_level: bool = False
     """As in a Binding, for any value of the driver that is live or being computed."""
     lacks_capacity: bool = False
-    """A launch waits until the unhealthy members hold shards again."""
+    """A launch waits until the unhealthy members and the waiting nodes hold shards again."""
     confirmed_pause_number: int = 0
     """The effect_pause_number of the last LeaderContact, or 0 while a launch has uncommitted side effects."""
 

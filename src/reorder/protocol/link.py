@@ -97,6 +97,8 @@ class CoordinatorLink:
         """Kept current by the driver. See DriverHeartbeat."""
         self.lacks_capacity = False
         """Set by the driver. See DriverHeartbeat."""
+        self.waiting_storage_bytes = 0
+        """See LeaderContact."""
         self.are_effects_paused = False
         """The driver must start no launch with side effects, because a new epoch could repeat them."""
         self._effect_pause_number = 0
@@ -346,6 +348,7 @@ class CoordinatorLink:
         self.lease_deadline = max(self.lease_deadline, message.lease_deadline)
         self.history_id = self.history_id or message.history_id
         old, new = self.position, message.position
+        self.waiting_storage_bytes = message.waiting_storage_bytes
         self._effect_pause_number = message.effect_pause_number
         # The end of a pause can arrive before the view of the epoch that has ended it.
         self.are_effects_paused = bool(self._effect_pause_number or (new and new.epoch > self._epoch))

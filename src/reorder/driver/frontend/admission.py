@@ -245,12 +245,14 @@ class Admission:
         return any(not versions.isdisjoint(value.versions) for value in values)
 
     def _request_shard_return(self, nbytes: int) -> bool:
-        """Return whether nbytes fit once the members that lost their shards for being slow have them back."""
+        """Return whether nbytes fit once the slow members and the repeatedly evicted nodes have shards."""
         channel, backend = self._queue.channel, self._queue.backend
-        view = channel.view
-        if view is None or view.epoch == self._requested_epoch or _count_holders(view) == len(view.members):
+        view, storage_bytes = channel.view, channel.waiting_storage_bytes
+        if view is None or view.epoch == self._requested_epoch:
             return False
-        storage_bytes = sum(member.memory_bytes + member.disk_bytes for member in view.members)
+        if not storage_bytes and _count_holders(view) == len(view.members):
+            return False
+        storage_bytes += sum(member.memory_bytes + member.disk_bytes for member in view.members)
         capacity_bytes = USABLE_STORAGE_FRACTION * storage_bytes / view.replica_count
         if nbytes > capacity_bytes:
             return False
