@@ -16,7 +16,7 @@ from reorder.primitives.execution import PartReader
 from reorder.primitives.expressions import Graph, collect_source_reads, get_versions, iterate_nodes
 from reorder.primitives.stage import encode_with_digests, group_reads
 from reorder.protocol.grid import make_full_region
-from tests.capacity_support import connect_with_capacity
+from tests.capacity_support import VALUES, connect_with_capacity
 from tests.known_issues.test_repeated_work import count_calls
 from tests.scratch_support import connect_with_scratch
 from tests.support import connect_to_empty_cluster
@@ -286,3 +286,12 @@ def test_group_reduction_of_a_file_merges_its_states_in_levels(shared_cluster, t
         actual = expected.copy(data=ro.from_zarr(tmp_path)).groupby("label").std().values
     np.testing.assert_allclose(actual, expected.groupby("label").std())
     assert len(stages) > 2 and stages[0].loop.placement.block_count > 2
+
+
+def test_states_of_a_grouped_tree_fit_beside_a_large_narrow_array(shared_cluster):
+    values = np.random.default_rng(0).integers(99, size=(1108, 32, 32), dtype="i2")
+    capacity_multiple = values.nbytes / 0.7 / VALUES.nbytes
+    with connect_with_capacity(shared_cluster, capacity_multiple, max_block_elements=32 * 32):
+        array = ro.asarray(values, chunks=(1, -1, -1)).persist()
+        maps = xr.DataArray(array, {"label": ("time", np.arange(len(values)) % 4)}, ("time", "y", "x"))
+        np.testing.assert_allclose(maps.groupby("label").std().values[1], values[1::4].std(axis=0))

@@ -45,6 +45,7 @@ Indices = NDArray[np.int64]
 MAX_FLAT_BLOCKS = 256
 """Groups that span more blocks along their axis are reduced by a tree. Each task would read all."""
 TREE_FAN_IN = 16
+"""Each level is this much smaller than its input, in bytes, unless that needs over MAX_FLAT_BLOCKS inputs."""
 
 MAX_READS_PER_CHUNK = 8
 """How often a chunk of a file may be decoded in order to avoid storing large partial states."""
@@ -171,10 +172,13 @@ def _add_tree_stages(
     dtype: np.dtype[Any],
     is_first: bool,
 ) -> Tiled:
-    """Reduce values or states in levels. Each tile has at most TREE_FAN_IN elements, all of one group."""
+    """Reduce values or states in levels. Each tile has at most MAX_FLAT_BLOCKS elements, all of one group."""
+    state_bytes = sum(item.itemsize for item in state_dtypes)
+    growth = -(-state_bytes // sum(item.expression.dtype.itemsize for item in inputs))
+    fan_in = max(TREE_FAN_IN, min(TREE_FAN_IN * growth, MAX_FLAT_BLOCKS))
     order = np.argsort(codes, kind="stable")[np.count_nonzero(codes < 0) :]
     codes = codes[order]
-    starts = np.flatnonzero((np.arange(len(codes)) - codes.searchsorted(codes)) % TREE_FAN_IN == 0)
+    starts = np.flatnonzero((np.arange(len(codes)) - codes.searchsorted(codes)) % fan_in == 0)
     sizes, is_last = np.diff(starts, append=len(codes)), len(starts) == int(codes[-1]) + 1
     chunks = encode_chunks(sizes.tolist())
     inputs = [
