@@ -15,3 +15,14 @@ Leaving the completions to the client on MinIO: other services may behave alike.
 **Cost.** On such a service, a crash within the publication repeats the whole write.
 
 **Tests.** `test_write_is_repeated_if_a_completion_has_destroyed_its_upload`, `test_write_that_loses_an_upload_in_each_attempt_is_discarded`.
+
+## The launch's timeout did the same
+
+**Found by** a test that slowed MinIO to 20 completions per second. After 60 s the client cancelled the launch although it was advancing, which destroyed uploads in each of the four attempts.
+
+**Fix.** A task begins no request after 10 s and returns its results, and the client launches again while there is progress. The timeout remains for a task that does not return.
+The tasks of a launch together start with 128 requests in flight, and send more only while the store answers within a second, because a request's own timeout closes its connection too.
+
+**Cost.** Three or four groups of requests in sequence instead of one. The gains in the decision's tables were measured before this change.
+
+**Test.** `test_tasks_return_their_results_before_the_launch_times_out`.

@@ -11,9 +11,11 @@ import zarr
 import reorder as ro
 from reorder.files import zarr_transaction
 from reorder.files.object_store import publication, request_tasks
+from reorder.files.object_store.bulk_requests import delete_batch
 from reorder.files.object_store.event_loop import wait_for
 from reorder.files.object_store.fsspec_clients import S3Client
 from reorder.files.object_store.staging import ObjectStagingArea
+from reorder.files.object_store.store_client import StoreClient
 from tests.integration.stores.s3_requests import (
     COMPLETION_REQUEST,
     COPY_REQUEST,
@@ -63,6 +65,16 @@ def test_client_publishes_no_chunk(url, options, monkeypatch, kind):
     monkeypatch.setattr(request_tasks, "MAX_LAUNCH_KEY_COUNT", 3)
     check_write(url, options, kind, partial(intercept_completions, monkeypatch, (paths := []).append))
     assert not paths
+
+
+def test_tasks_return_their_results_before_the_launch_times_out(client, monkeypatch):
+    """A cancellation would close the connections of the completions in progress."""
+    monkeypatch.setattr(request_tasks, "TASK_SECONDS", 0)
+    store_client, keys = StoreClient(zarr.storage.MemoryStore()), dict.fromkeys("abcdefgh")
+    launch_count = client.get_stats()["launches_retired"]
+    assert request_tasks.send_in_tasks(client.session, partial(delete_batch, store_client), keys) == keys
+    # Each of the two tasks of a launch has sent only its first request.
+    assert client.get_stats()["launches_retired"] - launch_count >= 4
 
 
 @pytest.mark.parametrize("is_replacement", [False, True])

@@ -7,9 +7,11 @@ See journal/decisions/requests-in-tasks.md.
 
 import io
 import pickle
+import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
+from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -34,20 +36,36 @@ MIN_KEY_COUNT = 4 * MIN_BATCH_LENGTH
 """For fewer keys, a launch takes about as long as it saves."""
 MAX_LAUNCH_KEY_COUNT = 16_384
 """Bounds the requests that are repeated after a node's loss or a timeout."""
+TASK_SECONDS = 10.0
+"""Then a task begins no request, and reports its results. Cancelling it could destroy uploads."""
 LAUNCH_TIMEOUT_SECONDS = 60.0
 
 _MAX_BATCH_COUNT = 32
 """Bounds the requests in flight."""
 _SESSION_LOCK_TIMEOUT_SECONDS = 1.0
+_MAX_GROUP_LENGTH = 512
+_MIN_GROUP_SECONDS, _MAX_GROUP_SECONDS = 1.0, 4.0
+"""A task sends its requests in groups that take about this long, so that none times out in a slow store."""
 
 
-def _send_batch(send_requests: BatchSender, data: NDArray[np.uint8]) -> None:
+def _send_batch(
+    send_requests: BatchSender, group_length: int, task_seconds: float, data: NDArray[np.uint8]
+) -> None:
     """data holds the pickle of each batch of the task."""
     arguments, results, stream = dict[str, Any](), dict[str, Any](), io.BytesIO(data.tobytes())
     while stream.tell() < data.size:
         arguments.update(pickle.load(stream))
+    items, deadline = iter(arguments.items()), time.monotonic() + task_seconds
     with suppress(Exception):  # The error recurs in the client, unless it is transient.
-        wait_for(run_all(send_requests(arguments, results)))
+        while group := dict(islice(items, group_length)):
+            start_time = time.monotonic()
+            wait_for(run_all(send_requests(group, results)))
+            if (now := time.monotonic()) >= deadline:
+                break
+            if now - start_time < _MIN_GROUP_SECONDS:
+                group_length = min(4 * group_length, _MAX_GROUP_LENGTH)
+            elif now - start_time > _MAX_GROUP_SECONDS:
+                group_length = max(1, group_length // 2)
     send_result(pickle.dumps(results))
 
 
@@ -86,7 +104,9 @@ def _launch_batches(
             stored = launch.upload(np.frombuffer(b"".join(batches), np.uint8), (chunks,))
             operands = [Operand(stored, (AxisMap(0, chunks),))]
             loop = launch.plan_loop((((1, count),),), operands, per_tile=True)
-            kernel = pack_object(partial(_send_batch, send_requests))
+            kernel = pack_object(
+                partial(_send_batch, send_requests, max(1, MIN_BATCH_LENGTH // count), TASK_SECONDS)
+            )
             launch.add_stage(loop, kernel, operands, ())
 
     with session.waiter.isolate_errors(FaultHistory(session)):
@@ -100,16 +120,13 @@ def send_in_tasks(
 ) -> dict[str, Any]:
     """Return the results of the keys of arguments that tasks have finished. Call it in the user's thread."""
     results: dict[str, Any] = {}
-    if session is None or len(arguments) < MIN_KEY_COUNT:
-        return results
-    keys, launch_count = list(arguments), -(-len(arguments) // MAX_LAUNCH_KEY_COUNT)
+    keys = list(arguments)
     with suppress(Exception):  # A lasting failure of the cluster is raised by the next call that needs it.
-        for index in range(launch_count):
-            result_count = len(results)
-            launch = partial(
-                _launch_batches, session, send_requests, keys[index::launch_count], arguments, results
-            )
+        while session is not None and len(keys) >= MIN_KEY_COUNT:
+            launch_keys, result_count = keys[-MAX_LAUNCH_KEY_COUNT:], len(results)
+            launch = partial(_launch_batches, session, send_requests, launch_keys, arguments, results)
             call_with_lock(session.lock, _SESSION_LOCK_TIMEOUT_SECONDS, launch)
             if len(results) == result_count:
                 break
+            keys[-len(launch_keys) :] = [key for key in launch_keys if key not in results]
     return results
