@@ -180,7 +180,7 @@ def test_dropped_selections_by_a_mask_leave_no_memory(shared_cluster):
     def compute_means(thresholds):
         for threshold in thresholds:
             maps[maps > threshold].mean().compute()
-        client.sync()
+            client.sync()  # A selection lives until the next commit, which a timer would otherwise start.
         gc.collect()
         return tracemalloc.get_traced_memory()[0]
 
