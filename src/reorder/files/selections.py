@@ -1,6 +1,7 @@
 """Stores the values of files for publish and sync(durable=True), so that they outlast the files.
 
 A variable or a selection that does not fit raises, or with allow_references stays a reference to its file.
+A self-contained expression that does not fit stays a description.
 """
 
 import gc
@@ -12,7 +13,7 @@ from weakref import WeakKeyDictionary
 from reorder.array.core.array import Array
 from reorder.array.core.lowering import create_array, store_expression
 from reorder.array.core.materialization import MaterializationPolicy
-from reorder.array.core.redistribution import store_tiles
+from reorder.array.core.redistribution import can_store_tiles, store_tiles
 from reorder.array.core.views import apply_view, get_view_tiles, make_region_view, select_region_expression
 from reorder.driver.frontend import publication
 from reorder.driver.frontend.session import Session
@@ -31,6 +32,7 @@ from reorder.primitives.expressions import (
 from reorder.primitives.payload import Payload
 from reorder.primitives.remote import has_missing_source
 from reorder.primitives.scratch_arrays import reads_only_scratch, reads_scratch
+from reorder.primitives.self_contained import is_self_contained, needs_stored_copy
 from reorder.protocol.grid import Grid, Region, get_region_shape, make_full_region, merge_regions
 from reorder.protocol.version import encode_dtype
 
@@ -65,14 +67,22 @@ def _is_selection(expression: Expression) -> bool:
     return prod(expression.shape) < sum(sizes.values()) and _reads_file(expression)
 
 
+def _evaluate_if_fitting(launch: Launch, expression: Expression, tiles: Grid) -> Expression:
+    return launch.evaluate(expression, tiles) if can_store_tiles(launch, expression, tiles) else expression
+
+
 def prepare_publication(array: Array) -> Array:
     """Return array, or a stored copy if it reads a file and fits or a later client could not read it."""
     expression, session = array.get_expression(), array.session
     if is_derived(expression):
-        if not session.scratch.is_enabled or MaterializationPolicy(session).can_store(array.nbytes):
+        uses_scratch = session.scratch.is_enabled and not MaterializationPolicy(session).can_store(
+            array.nbytes
+        )
+        if not uses_scratch and not is_self_contained(expression):
             return array  # Publishing evaluates it.
+        evaluate = store_expression if uses_scratch else _evaluate_if_fitting
         with session.begin_launch("publish", wait=True) as launch:
-            return create_array(launch, store_expression(launch, expression, array.tiles), array.tiles)
+            return create_array(launch, evaluate(launch, expression, array.tiles), array.tiles)
     if not has_missing_source(expression) and not (
         _reads_file(expression) and MaterializationPolicy(session).can_keep(expression)
     ):
@@ -106,6 +116,7 @@ def _store_live_arrays(session: Session) -> list[str]:
             selection = _select_region(register, region)
             if _reads_file(selection) and MaterializationPolicy(session).can_keep(selection):
                 _store_region(session, "sync", register, region)
+        _store_self_contained_arrays(session, keys)
         session.sync(durable=True)
         references = _store_large_references(session, keys)
         # A reference to a file is published only with allow_references.
@@ -115,6 +126,16 @@ def _store_live_arrays(session: Session) -> list[str]:
             if register.key not in session.registers.published
             or reads_scratch(register.get_value().expression)
         ]
+
+
+def _store_self_contained_arrays(session: Session, keys: Container[str]) -> None:
+    """Store those among keys that fit, because their operands may need more disk space than their values."""
+    for register in session.get_registers():
+        expression, tiles = (value := register.get_value()).expression, value.tiles
+        if register.key in keys and is_derived(expression) and is_self_contained(expression):
+            with session.begin_launch("sync", wait=True) as launch:
+                if (stored := _evaluate_if_fitting(launch, expression, tiles)) is not expression:
+                    launch.assign(register, stored)
 
 
 def publish_values(
@@ -154,7 +175,7 @@ def _read_large_references(
     session: Session, name: str, values: Sequence[tuple[Expression, Grid]], allow_references: bool
 ) -> dict[int, Array]:
     """Return stored copies by index, so that a read error is raised before the published name changes."""
-    derived_indices = [index for index, (item, _) in enumerate(values) if is_derived(item)]
+    derived_indices = [index for index, (item, _) in enumerate(values) if needs_stored_copy(item)]
     sizes = {
         index: get_nbytes(item)
         for index, (item, _) in enumerate(values)

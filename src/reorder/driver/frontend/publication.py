@@ -13,7 +13,8 @@ from reorder.driver.frontend.atomic import apply_steps
 from reorder.driver.frontend.front_end import FrontEnd
 from reorder.driver.frontend.registers import PUBLISHED_PREFIX
 from reorder.driver.launch import PART_SEPARATOR, Launch, Origin, Register, Value
-from reorder.primitives.expressions import Expression, is_derived
+from reorder.primitives.expressions import Expression
+from reorder.primitives.self_contained import needs_stored_copy
 from reorder.protocol.grid import Grid
 from reorder.protocol.version import Version
 
@@ -66,7 +67,7 @@ def write_values(
 ) -> None:
     _check_name(name)
     operation = _OBJECT_OPERATION if is_object else "publish"
-    with session.begin_launch(operation, wait=any(is_derived(item) for item, _ in values)) as launch:
+    with session.begin_launch(operation, wait=any(needs_stored_copy(item) for item, _ in values)) as launch:
         _add_writes(session, launch, name, values, launch.origin)
     _drop_values(session, name, len(values))
 
@@ -93,7 +94,7 @@ def _add_writes(
     session: FrontEnd, launch: Launch, name: str, values: Sequence[tuple[Expression, Grid]], origin: Origin
 ) -> None:
     for index, (expression, tiles) in enumerate(values):
-        if is_derived(expression):
+        if needs_stored_copy(expression):
             expression = launch.evaluate(expression, tiles)
         key = _make_key(name, index)
         register = session.registers.published.setdefault(key, Register(session, key, None))

@@ -48,9 +48,9 @@ from reorder.primitives.expressions import (
     evaluate_region,
     get_nbytes,
     get_versions,
-    is_derived,
 )
 from reorder.primitives.recomputation import RECOMPUTED_PREFIX
+from reorder.primitives.self_contained import needs_stored_copy
 from reorder.protocol.grid import Grid, Region, make_full_region, make_regular_chunks
 
 Result = TypeVar("Result")
@@ -226,7 +226,7 @@ class Session(FrontEnd):
         self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
         unheld_keys = self.faults.get_unheld_keys() | set(self.registers.orphans)
         for register in self.get_registers():
-            if register.key not in unheld_keys and is_derived(register.get_value().expression):
+            if register.key not in unheld_keys and needs_stored_copy(register.get_value().expression):
                 store_array(self, register)
 
     def wait_until_observable(self, except_held: bool = False) -> None:
