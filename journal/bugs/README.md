@@ -437,6 +437,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [The final save filled a disk that had room for every block](save-duplicates-overflow.md)
 - [A cluster saved its blocks into the directory of the next one](save-into-directory-of-next-cluster.md)
 - [A node saved its blocks without its identity, and was refused](save-without-identity.md)
+- [`publish` and durable syncs refused a large array after an update](saved-expression-is-refused.md)
 - [A published or durable variable was only a reference to its file](saved-variable-is-reference.md)
 - [apply_ufunc passed NumPy values in place of Python scalars](scalar-types-of-apply-ufunc.md)
 - [`scancel` left the blocks on every host](scancel-leaves-blocks.md)
