@@ -16,6 +16,7 @@ def test_launch_that_needs_the_capacity_of_a_waiting_node_ends_its_wait():
         channel = client.session.channel
         values = np.random.default_rng(0).random((96, int(0.8 * channel.limits.capacity_bytes) // 8 // 96))
         for index in range(5):  # The last wait is 16 s.
+            wait_until(lambda: len(channel.view.members) == 4)  # The client learns of a join later.
             cluster.kill_node(3)
             wait_until(lambda: len(channel.view.members) == 3)
             cluster.restart_node(3, wait=index < 4)
