@@ -11,6 +11,10 @@ Removing the file made the array unreadable. The second `x[points] += 1` made a 
 
 **Failed attempts.** Storing only values of at most one block left larger ones exponential.
 
-**Cost.** The capacity of those values. One that is too large to store still makes the array depend on its file, and later values then stay lazy too.
+**Cost.** The capacity of those values. One that is too large to store still makes the array depend on its file. Later values from other files are stored if the array has a stored operand of its size.
+
+**Open.** A constant array that does not fit stores no values from files until it has a stored patch, and then stores them until the cluster is full. Storing them from the first
+was tried: 240 assigned maps of a 126 MB `zeros` then filled the cluster with 51 MB, and `mean`, `persist` and `asarray` were refused, which all pass with lazy patches.
+There was no time to test a limit on their sum. `tests/known_issues/test_assignment_to_constant.py` shows both.
 
 **Test.** `tests/integration/test_assigned_values.py`.

@@ -48,6 +48,7 @@ from reorder.primitives.expressions import (
     get_nbytes,
     get_node_types,
     has_source,
+    iterate_leaves,
     iterate_nodes,
     make_map,
 )
@@ -255,6 +256,18 @@ def _has_only_stored_data(expression: Expression) -> bool:
     return not get_node_types(expression).isdisjoint((Stored, Source)) and not reads_user_file(expression)
 
 
+def _adds_file_to_stored_data(current: Expression, patch: Expression) -> bool:
+    """Return whether current has a stored operand of its own size, and patch reads a further file."""
+
+    def collect_files(expression: Expression) -> set[bytes]:
+        leaves = iterate_leaves(expression)
+        return {leaf.source.data for leaf in leaves if type(leaf) is Source and not leaf.scratch_name}
+
+    return any(
+        type(leaf) is Stored and prod(leaf.shape) >= prod(current.shape) for leaf in iterate_leaves(current)
+    ) and not collect_files(patch) <= collect_files(current)
+
+
 def prepare_patch(launch: Launch, target: Array, patch: Expression, tiles: Grid) -> Expression:
     """Return the form in which target keeps patch. Whatever can fail in it runs in launch."""
     policy, nbytes, current = get_policy(launch), get_nbytes(patch), target.register.get_value().expression
@@ -264,7 +277,7 @@ def prepare_patch(launch: Launch, target: Array, patch: Expression, tiles: Grid)
         or (
             (not has_source(current) or reads_user_file(patch))
             and policy.should_store_result(nbytes)
-            and _has_only_stored_data(current)
+            and (_has_only_stored_data(current) or _adds_file_to_stored_data(current, patch))
         )
     )
     deferred = None if must_read_source else defer_expression(launch, patch)
