@@ -50,8 +50,6 @@ def reduce_windows(draw):
 def extend_mask(draw):
     mask = draw.distribute(draw.draw_dataset()).t > 0
     options = draw.draw_options(fill_value=[True, False])
-    if draw.is_reference and not options:  # xarray would return Python objects.
-        mask = mask.astype(float)
     return [
         mask.shift(time=draw.draw_integer(-2, 3), **options),
         mask.pad(y=1, constant_values=options.get("fill_value")),
