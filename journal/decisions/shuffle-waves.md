@@ -29,3 +29,28 @@ A shuffle keeps the former plan if the busiest executor would get 1.2 times its 
 | One version and two stages per wave | The last stage would read a concatenation, whose parts cannot arrive in its output block |
 | A placement that lists its blocks | It grows with the array |
 | A period in the placement | Chosen. Only temporaries have one, so no stored format changes |
+
+## Gain and loss
+
+`benchmarks.shuffle_waves`: 48 nodes that each receive 4 MB/s through a queue that drops, and 6.5 blocks per node. One step takes 2.6 s. The plans alternate on one cluster. Seconds:
+
+| Read of one block | Machine | Without waves | With waves |
+| --- | --- | --- | --- |
+| 1.2 s, sigma 0.6 | Idle | 18.0, 17.8, 17.9 | 16.7, 15.9, 16.7 |
+| 1.2 s, sigma 0.3 | Loaded | 12.5, 12.2, 12.4 | 11.2, 11.2, 11.6 |
+| 0.6 s, sigma 0.3 | Loaded | 10.7, 10.6, 11.6 | 14.0, 10.2, 12.6 |
+| 0.1 s, sigma 0.6 | Idle | 7.9, 6.6, 12.3 | 6.7, **10.6, 15.8** |
+| 0.1 s, sigma 0.3 | Loaded | 8.0, 10.3, 7.9, 9.6, 9.8 | 7.7, 10.6, **24.8**, 11.5, **16.4** |
+
+Where the source is the limit, waves hide about half of the second step. **Where only the links are, they lose.** The last row had no epoch, retry or stolen task. The likely cause,
+not confirmed, is TCP's timeouts: a whole row sends at the same moment, and overflows the queue. The old plan also keeps a third of its first step local at this size.
+Waves stay because the store was the limit on every real cluster so far.
+
+On 233 slower machines, at cd6a688a, a machine received 15 to 28 MB/s without a gap from the first read until 24 s, so the two phases had merged. The rechunk still
+took 40 s, because a few nodes lacked inputs for 16 s more. The old plan was not run there at the same commit, so this is no measure of the gain.
+
+## Scattered points
+
+In the same logs, the lookup of the stations took 3.5 s on 8 machines while the others waited. Each of them spent 1.4 s in its node's process and hardly idled, for 21 MB from about half of
+the nodes, which points to the handshakes of new links. Among more than 128 nodes, the points of neighbors are now merged first, so that a receiver has about the square root of the nodes as peers.
+The gain was not measured. Once the links exist, the further step can only cost time.

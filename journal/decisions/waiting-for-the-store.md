@@ -25,3 +25,6 @@ has the same limit per connection. One verified run each, on a loaded machine: t
 Both took 46 CPU-s per GB. If the store's total rate is the limit, there is no gain.
 
 A spare executor keeps no decoded chunks, and no free heap memory once it is idle, because `memory_limit` has no share for either.
+
+On 233 machines with a slower store, at cd6a688a, a machine ran 1.4 to 1.7 tasks at once. The mean fell from 1.3 to 0.2 within the last 16 s of 48, where
+the earlier run on 466 machines had needed 30 s for a like fall. Those are different clusters.
