@@ -68,6 +68,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Publication in an object store](decisions/object-store-publication.md)
 - [Object stores](decisions/object-stores.md)
 - [A result over files does not hold back the durable snapshot](decisions/operands-of-a-replacement.md)
+- [Two large launches in the window](decisions/overlapping-launches.md)
 - [The state of installed packages](decisions/package-state.md)
 - [Packet loss and slow pairs between machines](decisions/packet-loss.md)
 - [Page checksums for spilled blocks](decisions/page-checksums.md)
@@ -83,6 +84,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Refilling lost blocks](decisions/refill.md)
 - [Checks of remote rasters](decisions/remote-raster-checks.md)
 - [A rollback's error can still arrive twice](decisions/repeated-thread-errors.md)
+- [A launch that replaces its input needs no cut](decisions/replacing-launches.md)
 - [Tasks whose result depends on when or where they run](decisions/reproducible-tasks.md)
 - [Tasks send the requests of a large publication](decisions/requests-in-tasks.md)
 - [Repeating only what was lost](decisions/restricted-replay.md)
@@ -101,6 +103,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Finer shards, unequal nodes and drains](decisions/shard-layers.md)
 - [Reductions of one array in scratch share a pass](decisions/shared-scans.md)
 - [Kernels that a program uses more than once](decisions/shared-subexpressions.md)
+- [A shuffle among many nodes, in waves](decisions/shuffle-waves.md)
 - [The whole-system simulator](decisions/simulator.md)
 - [The main job on a network that is slower than the processors](decisions/slow-network.md)
 - [Hosts with a slow link](decisions/slow-links.md)
@@ -115,6 +118,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [The user's own modules](decisions/user-modules.md)
 - [The user's engines, stores and codecs travel like functions](decisions/user-readers.md)
 - [Variable names are recorded beside the connection file](decisions/variable-names-beside-the-connection-file.md)
+- [A second request beside a task that waits for an object store](decisions/waiting-for-the-store.md)
 - [Overriding xarray's per-group and per-window code](decisions/xarray-grouped-reductions.md)
 - [Patching xarray safely](decisions/xarray-patches.md)
 - [Reading and writing Zarr chunks](decisions/zarr-chunk-path.md)
@@ -134,6 +138,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [The counts of full size](measurements/full-size-counts.md)
 - [Analyses of 35,000 and 350,000 maps](measurements/map-counts.md)
 - [A second search for wrong values](measurements/further-cases.md)
+- [M6, S1 and T5 against bf7591fc](measurements/main-job-after-the-bug-round.md)
 - [The main job on 32 cores](measurements/main-job-on-32-cores.md)
 - [The main job on two hosts: roofline and remaining distance](measurements/main-job-on-two-hosts.md)
 - [The main job: roofline and profile](measurements/main-job-roofline.md)

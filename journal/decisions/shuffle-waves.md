@@ -44,13 +44,13 @@ A shuffle keeps the former plan if the busiest executor would get 1.2 times its 
 
 Where the source is the limit, waves hide about half of the second step. **Where only the links are, they lose.** The last row had no epoch, retry or stolen task. The likely cause,
 not confirmed, is TCP's timeouts: a whole row sends at the same moment, and overflows the queue. The old plan also keeps a third of its first step local at this size.
-Waves stay because the store was the limit on every real cluster so far.
+Waves stay because of the logs above, where the cores and the links were mostly idle during the reads.
 
-On 233 slower machines, at cd6a688a, a machine received 15 to 28 MB/s without a gap from the first read until 24 s, so the two phases had merged. The rechunk still
-took 40 s, because a few nodes lacked inputs for 16 s more. The old plan was not run there at the same commit, so this is no measure of the gain.
+On 233 slower machines, at cd6a688a, a machine received 15 to 28 MB/s without a gap from the first read until 24 s, so the two phases had merged, and the cores were the limit.
+The rechunk still took 40 s, because a few nodes lacked inputs for 16 s more. The old plan was not run there at the same commit, so this is no measure of the gain.
 
 ## Scattered points
 
-In the same logs, the lookup of the stations took 3.5 s on 8 machines while the others waited. Each of them spent 1.4 s in its node's process and hardly idled, for 21 MB from about half of
+In the same logs, the lookup of the stations took 3.5 s on 8 machines while the others waited. Each of them spent 1.4 s in its node's process and hardly idled, for 21 MB from an estimated half of
 the nodes, which points to the handshakes of new links. Among more than 128 nodes, the points of neighbors are now merged first, so that a receiver has about the square root of the nodes as peers.
 The gain was not measured. Once the links exist, the further step can only cost time.

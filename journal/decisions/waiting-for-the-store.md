@@ -26,5 +26,5 @@ Both took 46 CPU-s per GB. If the store's total rate is the limit, there is no g
 
 A spare executor keeps no decoded chunks, and no free heap memory once it is idle, because `memory_limit` has no share for either.
 
-On 233 machines with a slower store, at cd6a688a, a machine ran 1.4 to 1.7 tasks at once. The mean fell from 1.3 to 0.2 within the last 16 s of 48, where
-the earlier run on 466 machines had needed 30 s for a like fall. Those are different clusters.
+On 233 machines with a slower store, at cd6a688a, a machine ran 1.4 to 1.7 tasks at once. Once a tenth of that remained, the write ended within about 6 s, against
+20 s in the run on 466 machines. Those are different clusters, so this does not measure the change.

@@ -24,3 +24,5 @@ Without scratch the times overlap, but up to nine times the bytes cross between 
 - At 0.5, the stencil and the filters are no longer forwarded into one pass unless they are proved to be pure, so two more arrays are written and read.
 
 The second decoding has [since been removed](speed-of-scratch.md). Another way to regain time is admitting a launch by the bytes that it frees, which would spare the commit of each result in a loop.
+
+The second was [built later](../decisions/replacing-launches.md). On four hosts at a memory of 8, it took the backups from 5.07 times the data to 2.07.

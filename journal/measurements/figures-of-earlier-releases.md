@@ -4,6 +4,25 @@ These sections were in the reference until release 0.5, and were not measured ag
 an otherwise idle machine of 32 EPYC cores unless marked *loaded*. Commands follow `python -m benchmarks.`.
 [targets-of-release-0.5.md](targets-of-release-0.5.md) has the later figures, and [targets-0.3.md](targets-0.3.md) the single runs of 0.3.
 
+## Release 0.5 at bf7591fc
+
+`two_hosts --cores 32`: 4 GB in 128 tiles, on two hosts of 16 cores. Five clusters on two machines ran three jobs each. Compressed output did not make Dask faster.
+
+| | Later jobs | First jobs |
+| --- | --- | --- |
+| Arrays | 4.47 (4.01 to 5.09) | 4.59 to 8.34 |
+| xarray | 4.40 (3.79 to 4.98) | 4.40 to 6.20 |
+| Pipelined Dask, `--dask p2p`, two clusters | 4.85 (4.74 to 5.00) | 5.90 and 6.53 |
+| Pipelined Dask, `--dask tasks`, three clusters | 5.30 (5.00 to 5.91) | 6.25 to 9.85 |
+| `roofline`: the necessary work, without a runtime | 2.53 (2.52 to 2.54) | |
+
+`beyond_memory --rounds 1 --warmups 0`, without scratch:
+
+| Memory | Cores | Arrays | I/O | xarray | I/O | Pipelined Dask |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 | 8 | 16.1 (16.0 to 21.4) | 1.0 | 15.5 (13.8 to 19.8) | 0.9 | 13.5 (12.7 to 17.8) with `p2p`, which exceeded its spill limit twice in another series |
+| 3 | 8 | 16.6 (15.7 to 20.8) | 1.1 | 15.8 (15.2 to 18.8) | 1.0 | Exceeded its spill limit in six runs of another series |
+
 ## Release 0.4
 
 Releases 0.3 and 0.4 ran alternately, three times each. Times are the median in seconds, with the worst in parentheses. In the
