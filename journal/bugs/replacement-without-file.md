@@ -11,6 +11,7 @@
   Raising the read error from `sync()`, because the unreadable value may be unrelated.
 - **Wrong guesses:** A withheld array made a later launch raise `ClusterMemoryError`, so admission now frees it first. A rollback passed it to the fault, and the sync then overlooked it.
   At first the newest array counted as the successor of every dropped one, so `x, y = opened * 2, y + 1` lost `x`; a test of this fix found that.
+  Seed 12862 of the simulator found that the fault of the failed read kept the recovered arrays alive after their drop.
 - **Remains:** If a launch needs that space before the sync, the old value is given up as before. So is an `x` that was updated since the sync, if another array of its shape is created just before its drop. The driver still sees no names.
 - **Cost:** One more copy of such an array until the next sync. A client without a durable sync runs none of this.
 - **Tests:** `tests/integration/test_durable_replacements.py`.

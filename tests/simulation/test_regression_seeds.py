@@ -31,3 +31,8 @@ def test_seed_agrees_with_the_model(monkeypatch, seed, scenario_name, counter_na
     # They also failed without the messages of an effect pause, whose delays draw from the same generator.
     monkeypatch.setattr(EffectPause, "admit_epoch", lambda self, now, timeout=inf: True)
     assert run_seed(seed, scenario_name)[counter_name] > 0
+
+
+def test_recovered_arrays_of_a_withheld_drop_are_freed():
+    with pytest.warns(RuntimeWarning, match="recover_arrays"):
+        run_seed(12862, None)

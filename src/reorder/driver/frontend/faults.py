@@ -5,7 +5,7 @@ import dis
 import linecache
 import sys
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from operator import setitem
 from textwrap import shorten
@@ -219,6 +219,12 @@ class FaultHistory:
 
     def get_pinned_keys(self) -> list[str]:
         return [] if self._latest is None else [item.key for item in self._latest._retention.registers]
+
+    def release_registers(self, keys: Container[str]) -> None:
+        """Stop keeping those of keys alive, which have another owner."""
+        if self._latest is not None:
+            registers = self._latest._retention.registers
+            registers[:] = [item for item in registers if item.key not in keys]
 
     def get_unheld_keys(self) -> set[str]:
         """Return the keys of the registers that the latest fault keeps, and the program has not taken."""

@@ -83,6 +83,7 @@ class ReplacementStorage:
             register = live_registers.get(key) or Register(session, key, value)
             register.has_untracked_array = False
             apply_steps([(setitem, registers.orphans, key, register), *registers.plan_write(register, value)])
+        session.faults.release_registers(values)  # The failed read has passed them to its fault.
         return sorted({value.origin.label for value in values.values()})
 
     def store_values(self, replacements: Replacements) -> str:
