@@ -156,6 +156,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Review of the batch clusters](measurements/review-of-batch-clusters.md)
 - [Review of cached rechunks](measurements/review-of-cached-rechunks.md)
 - [Review of the fault tests that changed after release 0.4](measurements/review-of-changed-fault-tests.md)
+- [Review of the changed tests: capacity, checkpoints, scratch and planning cost](measurements/review-of-changed-tests-at-the-limits.md)
 - [Review of the tests changed with the fixes of automatic checkpoints and batch clusters](measurements/review-of-changed-tests-of-checkpoints.md)
 - [Review of the changed tests: copies, stored results and intermittent kills](measurements/review-of-changed-tests-of-copies.md)
 - [Review of the changed tests of file writers and readers](measurements/review-of-changed-tests-of-files.md)
