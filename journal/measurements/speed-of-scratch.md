@@ -5,14 +5,22 @@ Bytes are multiples of the data. **No separate machines were used for these chan
 
 ## Scratch in a directory (S2)
 
-`beyond_memory --rounds 1 --warmups 0 --cores 4 --scratch DIR --version array`, in `/dev/shm`. Three verified runs side by side with the model below, so the machine was full.
-Every run decoded the archive once.
+`beyond_memory --rounds 1 --warmups 0 --cores 4 --scratch DIR`, in `/dev/shm`. bf7591fc and f32efb3f ran alternately, three times, with the four rows side by side.
+Every run was verified, and decoded the archive once. Dask ran only beside f32efb3f, which loaded the machine a little more.
 
-| Memory | bf7591fc, s | Now, s | I/O before | Now | Dask, `p2p-compressed`, s |
+| Memory | Version | bf7591fc, s | f32efb3f, s | I/O before | After |
 | --- | --- | --- | --- | --- | --- |
-| 0.5 | 36.3, 28.3, 26.9 | 41.7, 32.5, 27.9 | 7.8 | 11.8 | Cut off after 90 s with its start, 74.0, 69.3 |
-| 3 | 21.0, 20.6, 20.6 | 31.3, 30.2, 31.1 | 1.1 | 8.9 | Not run |
+| 0.5 | Arrays | 33.6, 24.5, 24.5 | 35.4, 31.5, 29.7 | 7.8 | 11.8 |
+| 0.5 | xarray | 33.7, 26.6, 25.7 | 39.2, 36.5, 32.4 | 6.5 | 10.6 |
+| 0.25 | Arrays | 50.3, 41.2, 41.2 | 60.0, 55.8, 53.0 | 7.8 | 11.8 |
+| 0.25 | xarray | 48.4, 38.9, 38.9 | 55.5, 52.5, 49.2 | 6.6 | 10.7 |
 
+Dask's `p2p-compressed`, the only variant that ran, took 70.0 and 68.8 s at memory 0.5. A limit of 78 s on each command cut off its first run, and the end of the other two commands.
+**At memory 0.5 the arrays are 2.2 times as fast as Dask, which meets the target, and xarray 1.9 times, which misses it.** The medians are 28% to 37% above those of bf7591fc, because
+each function's result is stored. That cost was not regained.
+
+In another series, on a full machine, the arrays took 41.7, 32.5 and 27.9 s at memory 0.5, against 36.3, 28.3 and 26.9 s for bf7591fc, and 74.0 and 69.3 s for Dask.
+At memory 3 they took 31.3, 30.2 and 31.1 s, against 21.0, 20.6 and 20.6 s, with an I/O of 8.9 against 1.1.
 
 ## Scratch in a bucket
 
