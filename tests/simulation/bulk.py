@@ -46,6 +46,8 @@ class SimulatedBulk:
             delay += self._random.uniform(0, self._cluster.max_read_seconds)
         for link in self._cluster.network.find_slow_links(self.process.name, read.peer):
             delay += link.reserve_bytes(link.read_bytes, self._scheduler.now, is_read=True)
+            network = self._cluster.network
+            network.slow_read_end_time = max(network.slow_read_end_time, self._scheduler.now + delay)
         if self.failure_probability and self._random.random() < PAUSE_PROBABILITY:
             delay += self._random.uniform(0, MAX_PAUSE_SECONDS)
         self._scheduler.call_later(delay, self._run_read, read, self._scheduler.now + delay + LINK_TIMEOUT)

@@ -650,6 +650,8 @@ class CheckedProgram:
         self.cluster.free_dead_nodes()
         gc.collect()
         session.sync()
+        if (seconds := self.cluster.network.slow_read_end_time - session.backend.get_time()) > 0:
+            session.backend.sleep(seconds)
         for _ in range(40):
             session.backend.sleep(0.1)
             if self.cluster.is_stable() and not self.cluster.find_leaks():

@@ -56,6 +56,8 @@ class SimulatedNetwork:
         """The newest process of each name, alive or not."""
         self.slow_links = {}
         """By the name of a process."""
+        self.slow_read_end_time = 0.0
+        """Reads that are queued on a slow link keep their delay after the link has recovered."""
         self._blocked_directions = set()
         self._firewalled_names = set()
         self._connections = {}
