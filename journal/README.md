@@ -200,6 +200,7 @@ code at its time. The [manual](../README.md#documentation) describes the present
 - [Targets of release 0.5](measurements/targets-of-release-0.5.md)
 - [The duration of `make test`](measurements/test-duration.md)
 - [Where the main job's time goes on separate machines](measurements/where-the-time-goes.md)
+- [The main job on separate machines, with every function's result stored](measurements/main-job-on-separate-machines-with-stored-results.md)
 - [The write and the last commit of the main job](measurements/write-path-of-the-main-job.md)
 - [xarray analyses beside Dask](measurements/xarray-against-dask.md)
 - [Untuned analyses from compressed files (B1)](measurements/xarray-from-files.md)
