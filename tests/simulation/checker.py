@@ -651,7 +651,10 @@ class CheckedProgram:
         gc.collect()
         session.sync()
         if (seconds := self.cluster.network.slow_read_end_time - session.backend.get_time()) > 0:
-            session.backend.sleep(seconds)
+            session.backend.sleep(min(4, seconds))
+            if not all(all(node.bulk.open_reads.values()) for node in self.cluster.nodes.values()):
+                raise Violation(f"a read on a slow link was not cancelled: {self.cluster.find_leaks()}")
+            session.backend.sleep(max(0, seconds - 4))
         for _ in range(40):
             session.backend.sleep(0.1)
             if self.cluster.is_stable() and not self.cluster.find_leaks():
