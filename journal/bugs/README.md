@@ -289,6 +289,7 @@ One file for each bug, in the order of their names: symptom, cause, fix, failed 
 - [Opening a remote array described every chunk](memory-of-chunk-names.md)
 - [`xr.merge` and shifts of Booleans gathered a whole variable](merge-and-shift-gather.md)
 - [The states of a grouped reduction did not fit beside its input](group-tree-states.md)
+- [Idle time counted toward `recovery_timeout`](idle-time-counts-as-recovery.md)
 - [A method that a package holds was bound to a copy of its object](method-of-package-object.md)
 - [Mirrors with their own ETags count as a changed file](mirrors-with-own-etags.md)
 - [A mispredicted drop made a result depend on its source](mispredicted-drop.md)

@@ -36,3 +36,7 @@ def test_seed_agrees_with_the_model(monkeypatch, seed, scenario_name, counter_na
 def test_recovered_arrays_of_a_withheld_drop_are_freed():
     with pytest.warns(RuntimeWarning, match="recover_arrays"):
         run_seed(12862, None)
+
+
+def test_idle_time_between_evictions_does_not_count_toward_recovery_timeout():
+    assert run_seed(951, "unhealthy_hosts")["recoveries"] > 8

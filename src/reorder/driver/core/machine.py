@@ -320,6 +320,10 @@ class DriverCore:
             now,
             self.link.last_contact_time,
             has_work=self._has_work(),
+            is_idle=window.is_empty
+            and not (self._requests.requests or self._replay.is_restoring)
+            and self.committer.is_idle
+            and self._get_cut_urgency() == CutUrgency.NONE,
             is_stalled=(self._has_work() and not window.dispatcher.can_dispatch) or self._is_commit_stalled(),
             is_data_lost=is_input_lost or reader.lost_block is not None,
             has_only_predictions=window.is_empty and window.prediction_count > 0,

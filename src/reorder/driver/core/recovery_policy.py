@@ -66,17 +66,22 @@ class RecoveryPolicy:
         contact_time: float,
         *,
         has_work: bool = False,
+        is_idle: bool = False,
         is_stalled: bool = False,
         is_data_lost: bool = False,
         has_only_predictions: bool = False,
     ) -> None:
-        """contact_time is when a coordinator with a majority was last heard."""
+        """contact_time is when a coordinator with a majority was last heard.
+
+        is_idle means that all work has run, and nothing waits for its commit. That time is no recovery.
+        """
         elapsed, self._last_tick = min(now - self._last_tick, MAX_TICK_SECONDS), now
         has_contact, self._last_contact_time = contact_time != self._last_contact_time, contact_time
         if not has_work:
             self._epochs_without_progress = self._futile_epochs = 0
         self.seconds_without_quorum = 0.0 if has_contact else self.seconds_without_quorum + elapsed
-        self._recovery_seconds = self._recovery_seconds + elapsed if self._epochs_without_progress else 0.0
+        busy_seconds = 0.0 if is_idle else elapsed
+        self._recovery_seconds = self._recovery_seconds + busy_seconds if self._epochs_without_progress else 0
         self._futile_seconds = self._futile_seconds + elapsed if self._futile_epochs else 0.0
         self._stall_seconds = self._stall_seconds + elapsed if is_stalled else 0.0
         self._data_loss_seconds = self._data_loss_seconds + elapsed if is_data_lost else 0.0
