@@ -10,7 +10,7 @@ The reviewer wrote none of these changes, which are those after 52635c15. The fo
 | `test_retry_of_a_varying_function_starts_again_at_most_once` | The former test allowed no conflict, and still fails. The retry uses one of the three conflicts that a launch may have |
 | `test_stage_of_a_reduction_does_not_grow_with_its_blocks`, deleted | It still fails: 2,582 bytes for 400 blocks, and 410 for 40. `test_stage_transfer.py` requires only that an executor gets and decodes a stage once |
 | `test_dropped_selections_by_a_mask_leave_no_memory` | It bounds the growth, and the former bound on the total still fails. The caches keep the grids that were alive at their last release, 1.6 MB each here: all five of a loop that has no commit |
-| `test_read_of_four_stencils_and_a_rolling_mean_fits` | With 208 MiB it is a stable expected failure, but of the planner's refusal. Buffers that fill a node have only `test_buffer_of_few_large_chunks_fits_on_its_nodes`, which has no stencil |
+| `test_read_of_four_stencils_and_a_rolling_mean_fits` | With 208 MiB it is an expected failure of the planner's refusal. It later passed by chance, and was removed. Buffers that fill a node have only `test_buffer_of_few_large_chunks_fits_on_its_nodes`, which has no stencil |
 | Regression seed 1516 | It requires a recovery instead of a `DataLostError`, which it no longer reaches. Only seed 1152 covers the checker's exemption |
 | `test_jobs_are_replaced_while_the_program_holds_the_gil` | Under a job limit, one job may be cancelled in the last tenth of its wall time. The values and the run times are still checked |
 | `test_chain_on_tiles_of_a_third_of_the_memory_stays_within_the_limit` | It no longer shows that tiles of a fifth can exceed the limit. Its failure has a margin: 443 of 256 MiB |
