@@ -312,3 +312,14 @@ Three of the machines ran only coordinators, and each failure below removed its 
 
 Every step waits for the slowest machine. While three machines each ran the coordinators and nodes of two clusters, the first main job
 took 82 s, and the next two 41 and 34 s. So give the coordinators of a large cluster cores of their own.
+
+## The main job from and to an object store, before every function's result was stored
+
+Single runs, each on another cluster.
+
+| Nodes | Data | Memory | Seconds | Limit | Pipelined Dask |
+| --- | --- | --- | --- | --- | --- |
+| 16 machines of 8 cores, which are also the store | 50 GB | 5.1 | 68 at first, then 42; 71 with xarray. On slower clusters, 99 to 162 | 21 to 27 | 124 |
+| 16 machines with 4 executors each, scratch and no disk; 16 for the store | 50 GB | 0.25 | 174. With a power loss of one machine in mid-shuffle, 215 | 101 | 325 and 323, with local disks |
+| 467 machines of one core; 32 for the store | 188 GB | 5.3 | 97 at first, then 85 | 39 | Not run |
+| 600 nodes on 75 machines of 8 cores; 24 for the store | 188 GB | 5.3 | 164 at first. Then 132, with a power loss of a failure domain of 80 nodes | About 60 | Not run |

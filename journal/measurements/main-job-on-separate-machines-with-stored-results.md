@@ -99,3 +99,39 @@ What stands in the way, in run 5:
 | 19 | 3 | Computing. Tails are 13 s of it, behind machines with 9% to 23% of their time stolen. In the other runs, a demotion added up to 40 s |
 | 7 | 0 | The backup, which must precede the first write |
 | 77 | 36 | The write. Half of the machines end after 48 s, and 90% after 71 s, where plain requests need 33 and 36. 44% of the cores have no task: a writer's tiles cannot move to another machine. Next: let idle nodes take them, and compare with second requests disabled |
+
+## X1: 16 machines with scratch
+
+50 GB in 1,860 tiles. Each machine has 8 cores, a gateway of the store, and a node with 4 executors, 778 MB and a disk of 64 MiB. The volumes are on 16 further machines.
+Dask (`p2p-compressed`) has one worker of 2 threads with the same limit, and a local disk. All five runs were verified. **There was time for only two runs of each commit and one of Dask.**
+
+| Run | System | Seconds | Rechunk | Stencil | Stations | Filter | Write | GB received |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 17348908 | 267 | 65 | 32 | 3 | 96 | 32 | 287 |
+| 2 | bf7591fc | 383 | 66 | 55 | 47 | 29 | 34 | 255 |
+| 3 | Dask | 347 | | | | | | |
+| 4 | 17348908 | 291 | 86 | 40 | 4 | 94 | 31 | 286 |
+| 5 | bf7591fc | 405 | 84 | 63 | 60 | 41 | 49 | 255 |
+
+Plain requests read 18.8 GB in 8.6 s, and wrote 24 GB in 22 s. At the rate of the reads, the job's 287 GB take **131 s**, which is the limit as the earlier table counts it.
+**X1 is missed: 2.0 to 2.2 times the limit, and 1.2 to 1.3 times as fast as Dask.** Dask's bucket had few volumes, because their creation failed once, which may have slowed its write.
+
+The gain of 29% over bf7591fc is older than the changes of scratch: 50 s are the stations, and bf7591fc spent 114 and 49 s outside the steps, probably in its listing.
+The filter takes 60 s longer, because each of its four results is now stored. The README's earlier figure of 174 s, from another cluster, lacked that cost, and its nodes exceeded `memory_limit`.
+
+Run 1. Half of the cores have no executor:
+
+| Phase | Start | 50% | 90% | Last | Launch tails | Tasks | Sending | Other CPU | Disk | Store | Peers | Memory | Copies | No task | MB/s in | The last machine |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| rechunk | 0.0 | 63.3 | 64.6 | 68.7 | 4.2 | 7% | 2% | 16% | 0% | 23% | 29% | 14% | 0% | 8% | 54 | No. 32: 1.1x CPU, 1.0x bytes, 16% stolen |
+| climatology | 68.7 | 76.8 | 76.8 | 76.9 | 0.6 | 14% | 0% | 17% | 0% | 28% | 0% | 20% | 1% | 21% | 134 | No. 32: 0.8x CPU, 0.9x bytes, 11% stolen |
+| regression | 76.9 | 82.9 | 83.1 | 83.2 | 0.1 | 23% | 0% | 21% | 0% | 23% | 0% | 22% | 0% | 10% | 172 | No. 30: 1.0x CPU, 1.1x bytes, 6% stolen |
+| stencil | 83.2 | 111.0 | 114.4 | 115.0 | 0.7 | 15% | 0% | 17% | 0% | 23% | 1% | 32% | 0% | 12% | 50 | No. 18: 1.2x CPU, 1.2x bytes, 3% stolen |
+| stations | 115.0 | 117.5 | 117.6 | 117.6 | 0.0 | 11% | 0% | 22% | 0% | 32% | 0% | 19% | 0% | 16% | 235 | No. 22: 1.0x CPU, 0.9x bytes, 10% stolen |
+| filter | 117.6 | 209.7 | 212.4 | 213.7 | 6.5 | 10% | 0% | 15% | 0% | 33% | 0% | 23% | 0% | 18% | 60 | No. 33: 1.2x CPU, 1.1x bytes, 3% stolen |
+| global mean | 213.7 | 232.2 | 232.9 | 233.0 | 0.8 | 10% | 0% | 17% | 0% | 27% | 22% | 20% | 0% | 4% | 159 | No. 33: 0.6x CPU, 0.6x bytes, 0% stolen |
+| write | 233.0 | 265.1 | 265.2 | 265.3 | 4.0 | 4% | 0% | 11% | 0% | 18% | 0% | 25% | 0% | 41% | 43 | No. 18: 0.6x CPU, 0.0x bytes, 2% stolen |
+| commit, publish | 265.3 | 265.3 | 265.3 | 267.0 | 0.0 | 0% | 0% | 2% | 0% | 0% | 0% | 0% | 0% | 98% | 0 |  |
+
+What stands in the way is waiting: for the store in 18% to 33% of the core time, and for memory in 14% to 32%. The node's fixed processes take over half of 778 MB, so few requests are in flight.
+The filter's 96 s move 60 MB/s into each machine, and write as much. Plain writes reach 69 MB/s there, so that step is near the store's rate, and only fewer stored results would shorten it.
